@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A price-time order book with undo. One thread uses it at a time, and none after {@link #close}.
@@ -37,8 +38,6 @@ public final class OrderBook implements AutoCloseable {
   private static final int MAX_DIRECTLY_ENCODED_ORDERS = 10_000;
 
   private static final SecureRandom SEED_SOURCE = new SecureRandom();
-
-  private static final StepListener NO_LISTENER = (index, resultCode, resultDetail) -> {};
 
   private final VenueSettings settings;
   private final VenueControls controls;
@@ -169,16 +168,19 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns the target's price, directly after an {@link #apply} that removed from it, or 0. */
   public int getRemovedPrice() {
-    // A branch would be mispredicted for every other step.
-    int acceptedSign = StepRecords.getResultCode(resultRecord) - ResultCode.DUPLICATE_ID;
-    int removalMask = (acceptedSign & -getRemovedQuantity()) >> 31;
-    long target = batch.getTarget(resultRecord) & removalMask;
-    return PriceTrie.toPrice((int) search.getRank(target)) & removalMask;
+    return getRemovedLevel(resultRecord) & Integer.MAX_VALUE;
   }
 
-  /** Returns the target's side, if {@link #getRemovedPrice} is not 0. */
-  public int getRemovedSide() {
-    return search.getSide(batch.getTarget(resultRecord));
+  /**
+   * Returns {@code side << 31 | price} of the order from which the step in {@code record} removed
+   * quantity, or 0. The step's batch must be uncommitted.
+   */
+  public int getRemovedLevel(long record) {
+    // A branch would be mispredicted for every other step.
+    int acceptedSign = StepRecords.getResultCode(record) - ResultCode.DUPLICATE_ID;
+    int removalMask = (acceptedSign & -(int) (StepRecords.getDetail(record) >>> 32)) >> 31;
+    int rank = (int) search.getRank(batch.getTarget(record) & removalMask);
+    return ((rank & Integer.MIN_VALUE) | PriceTrie.toPrice(rank)) & removalMask;
   }
 
   /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */
@@ -240,11 +242,28 @@ public final class OrderBook implements AutoCloseable {
 
   /** Applies and commits every step, long orders included, and discards the events. */
   public void applyAll(StepBatch steps) {
-    applyAll(steps, NO_LISTENER);
+    applyInBatches(steps, null);
   }
 
   /** Applies and commits every step, long orders included. It leaves no events behind. */
   public void applyAll(StepBatch steps, StepListener listener) {
+    applyInBatches(
+        steps,
+        new BatchListener() {
+          @Override
+          public void onBatch(int firstIndex, int stepCount) {
+            reportSteps(firstIndex, listener);
+          }
+
+          @Override
+          public void onResume(int index) {
+            listener.onResume(index);
+          }
+        });
+  }
+
+  /** As {@link #applyAll(StepBatch, StepListener)}, without a call for each step. */
+  public void applyInBatches(StepBatch steps, @Nullable BatchListener listener) {
     batchEvents.setCount(0);
     if (appliedCount > 0) {
       commit();
@@ -254,15 +273,17 @@ public final class OrderBook implements AutoCloseable {
       int count = Math.min(maxCount, steps.getCount() - start);
       records.copyFromWords(steps.getWords(), start, count);
       int stepCount = applyBatch(count, Integer.MAX_VALUE);
-      if (listener != NO_LISTENER) {
-        reportSteps(start, listener);
+      if (listener != null) {
+        listener.onBatch(start, stepCount);
       }
       start += stepCount;
       batchEvents.setCount(0);
       commit();
       while (isPending()) {
         resume();
-        listener.onResume(start - 1);
+        if (listener != null) {
+          listener.onResume(start - 1);
+        }
         batchEvents.setCount(0);
       }
       // The steps after a long order are prepared again, so frequent ones need short batches.

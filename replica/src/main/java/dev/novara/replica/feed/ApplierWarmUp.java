@@ -47,7 +47,7 @@ public final class ApplierWarmUp {
         book.reset();
         for (UnsafeBuffer block : blocks) {
           BlockHeader header = validator.validate(block, 0, block.capacity());
-          book.applyAll(decoder.decodeSteps(header), recorder);
+          book.applyInBatches(decoder.decodeSteps(header), recorder);
         }
       }
       return recorder.getTradeCount() / PASS_COUNT;

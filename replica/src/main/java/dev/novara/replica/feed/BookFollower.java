@@ -1,7 +1,6 @@
 package dev.novara.replica.feed;
 
 import dev.novara.book.OrderBook;
-import dev.novara.book.StepListener;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -19,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A book that follows the final blocks of the log and writes their records to a ring. */
 final class BookFollower implements AutoCloseable {
+  private static final int MAX_PART_STEPS = 256;
+
+  /** The work budget of a part is its step count, and bounds its events. */
+  private static final int RING_RECORDS_PER_PART_STEP = 32;
+
   private final ReplicaDirectory directory;
   private final FeedRecordRing ring;
   private final OrderBook book;
@@ -27,14 +31,12 @@ final class BookFollower implements AutoCloseable {
   private final BlockDecoder decoder = new BlockDecoder();
   private final ChainCursor cursor = new ChainCursor();
   private final RecordWriter writer;
-  private final StepListener recorder;
+  private final ResultRecorder recorder;
   private BlockHeader block = new BlockHeader();
   private StepBatch steps = new StepBatch(0);
   private int nextStepIndex;
   private boolean hasTimes;
   private boolean isAtDisconnectCancel;
-  private long blockTradeCount;
-  private long blockTradedQuantity;
 
   BookFollower(VenueSettings venue, ReplicaDirectory directory, FeedRecordRing ring) {
     this.directory = directory;
@@ -178,24 +180,26 @@ final class BookFollower implements AutoCloseable {
 
   /** Applies the whole block, and passes its results to {@code sink} if there is one. */
   void applyBlock(@Nullable ResultSink sink) {
-    var blockRecorder = new ResultRecorder(book, sink);
-    book.applyAll(steps, blockRecorder);
-    blockTradeCount = blockRecorder.getTradeCount();
-    blockTradedQuantity = blockRecorder.getTradedQuantity();
+    recorder.reset(sink);
+    book.applyInBatches(steps, recorder);
     nextStepIndex = steps.getCount();
   }
 
   /** Returns the count of trades in the last {@link #applyBlock}. */
   long getBlockTradeCount() {
-    return blockTradeCount;
+    return recorder.getTradeCount();
   }
 
   long getBlockTradedQuantity() {
-    return blockTradedQuantity;
+    return recorder.getTradedQuantity();
   }
 
-  /** Adds at most 18 records: one chunk, one step, or one part of a long order. */
+  /**
+   * Adds at most 18 records and a sixteenth of the ring: one chunk, one batch of steps, or one part
+   * of a long order.
+   */
   void recordPart() {
+    recorder.reset(writer);
     if (book.isPending()) {
       book.resume();
       recorder.onResume(nextStepIndex - 1);
@@ -207,15 +211,12 @@ final class BookFollower implements AutoCloseable {
       if (nextStepIndex == 0 && writer.tryAppendChunk()) {
         return;
       }
-      long[] words = steps.getWords();
-      int offset = nextStepIndex * StepBatch.WORDS_PER_STEP;
-      int code =
-          book.apply(
-              words[offset],
-              words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
-              words[offset + StepBatch.TARGET_ORDER_ID_WORD],
-              words[offset + StepBatch.PRICE_QUANTITY_WORD]);
-      recorder.onStep(nextStepIndex++, code, book.getResultDetail());
+      int maxCount = Math.min(MAX_PART_STEPS, ring.getCapacity() / RING_RECORDS_PER_PART_STEP);
+      int count = Math.min(maxCount, steps.getCount() - nextStepIndex);
+      book.getRecords().copyFromWords(steps.getWords(), nextStepIndex, count);
+      int appliedCount = book.applyBatch(count, maxCount);
+      recorder.onBatch(nextStepIndex, appliedCount);
+      nextStepIndex += appliedCount;
       book.commit();
     }
     book.getEvents().setCount(0);

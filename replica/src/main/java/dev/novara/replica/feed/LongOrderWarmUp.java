@@ -49,7 +49,7 @@ public final class LongOrderWarmUp implements Connection {
         book.reset();
         ring.restart(1);
         writer.beginBlock(block, steps);
-        book.applyAll(steps, new ResultRecorder(book, writer));
+        book.applyInBatches(steps, new ResultRecorder(book, writer));
         ring.publish(book.getLastStep());
         var subscription = new Subscription(sender, new FirmAccess(VENUE, LANE), request, 0, 0);
         subscription.tryAttach(ring, RING_CAPACITY, null);

@@ -123,6 +123,7 @@ public final class StoredFeed implements AutoCloseable {
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[FeedRecord.BYTES]);
     private final FeedStep step = new FeedStep();
     private final FeedEvent event = new FeedEvent();
+    private final ResultRecorder recorder = new ResultRecorder(book, this);
     private boolean hasResults = true;
     private boolean isListening = true;
 
@@ -154,7 +155,7 @@ public final class StoredFeed implements AutoCloseable {
       } else if (block.getLastStep() < firstStep) {
         book.applyAll(steps);
       } else {
-        book.applyAll(steps, new ResultRecorder(book, this));
+        book.applyInBatches(steps, recorder);
       }
       long endStep = Math.min(lastStep, block.getLastStep());
       stepCounter.accept(Math.max(0, endStep + 1 - Math.max(firstStep, block.getFirstStep())));
