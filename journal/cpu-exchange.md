@@ -27,7 +27,7 @@ So a whole core is worth 48%, and 0.3 µs of measuring tells whether a thread ha
 | Take the best of the sequencer's three CPUs, always. The faster secondary thread makes the exchange. | The open: 7.81M/s against 6.34M/s. But BUSY at 1M/s was 3.0% against 2.1%, and 2 of 80 exchanges took 1.6-2.5 ms. |
 | **The same only under load, and made by the third thread** | The table below. |
 | **The round thread returns to its own CPU after the load** | Added for the next section: the other two CPUs may serve interrupts. Not measured apart. |
-| Take the best CPU of all sequencers and guards | Not built. By an estimate, nine CPUs would give a whole core about 80% of the time instead of 45%, or 14% more. But a pause or a crash during an exchange could leave two spinning threads of different processes on one CPU. |
+| Take the best CPU of all sequencers and guards | [Built later](#between-sequencers) for the sequencers. By an estimate, nine CPUs would give a whole core about 80% of the time instead of 45%, or 14% more. But a pause or a crash during an exchange could leave two spinning threads of different processes on one CPU. |
 
 Medians of nine runs each in turn, with five flushing replicas. All had `history_ok`. The new build also lacks one store a request, which is worth 1%.
 
@@ -43,6 +43,35 @@ of equal speed there is none.
 
 In the first version, the secondary thread slept in its system call and was meant to wake on the CPU that the round thread had left. At that moment
 the kernel's migration thread still runs there, so it can instead queue behind the round thread until the next tick. That probably explains the slow exchanges.
+
+## Between sequencers
+
+With [lane format 3](lane-format-3.md), goodput on a Zen 3 host jumped between two levels within one burst. A trace of the probe and of the rate, every 2 ms of whole runs, showed why:
+
+| The probe took | Under 240 ns | 240-279 ns | 280-319 ns | 320-359 ns | 360-399 ns |
+|---|---|---|---|---|---|
+| Format 3, M steps/s | 8.6 | 7.2 | 5.0 | 4.6 | 4.4 |
+| The same in finer classes, on a busier host | 8.5 | 7.6, then 5.2 from 260 ns | 4.8 | 4.7 | 4.5 |
+
+Two things follow. A core was whole for only 5-20% of the time on a busy host, so three CPUs are too few to choose from. And the rate has a step, not a slope. A neighbor that prolongs the probe by a fifth costs the
+round as much as one that nearly doubles it, probably because the core divides its buffers as soon as both threads run. The mean of the probe therefore preferred a core that was always a little slow to one that was often whole.
+
+The earlier objection was that a crash could leave two spinning threads on one CPU. It falls away if nobody *makes* an exchange. One word in the control file assigns all CPUs, one compare-and-set changes it, and each process moves
+only its own threads to what the word says. A paused process uses no CPU, and follows when it resumes. A starting process resets the word. No process needs another's thread ids, which differ between PID namespaces.
+
+Three policies took turns of 268 ms in eight whole runs of 10 s at 40M/s offered. These are the rates of the round, in M steps/s:
+
+| Policy | The runs, from 17% down to 0.1% steal time | Mean | Time on a whole core |
+|---|---|---|---|
+| The sequencer's own three CPUs | 3.5, 5.0, 4.7, 6.3, 6.3, 6.5, 6.3, 7.3 | 5.75 | 35% |
+| Six CPUs | 4.0, 5.1, 5.1, 6.5, 7.5, 7.1, 7.3, 7.8 | 6.27 | 47% |
+| **Six CPUs, each sample limited to 130% of the least, and exchanges 10 ms apart instead of 25** | 3.8, 5.1, 5.3, 6.7, 7.7, 6.8, 7.4, 8.3 | 6.39 | 50% |
+
+The first policy started each turn from the threads' own CPUs, which costs it a little. The last step's 2% is within the noise, but it made a quarter fewer exchanges. Replaying recorded probes gave
+another 2-4 points of time on a whole core for an average over 8 samples instead of 16, which is kept, and 2 more for 4 samples, at up to twice the exchanges. The latency of memory and of other CPUs' cache lines, which the trace also
+had, explained about a tenth of the rate, and is not used. The guards' CPUs stay out, because a guard must answer during an exchange.
+
+A wrong guess: both releases seemed to be capped at exactly 8.2M/s. The standby had overwritten the trace, and it applies whole blocks.
 
 ## Interrupts
 

@@ -149,7 +149,12 @@ public final class SequencerProcess implements AutoCloseable {
 
     CpuExchange cpuExchange =
         config.idleMode() == IdleMode.SPIN && member.cpus().size() == CpuExchange.THREAD_COUNT
-            ? new CpuExchange(member.cpus(), book::getLastStep)
+            ? new CpuExchange(
+                lanes.control().wrapCpuTable(),
+                lanes.seat(),
+                member.cpus(),
+                book::getLastStep,
+                node.getRoundAgent()::isActive)
             : null;
     startAgents(
         threads,

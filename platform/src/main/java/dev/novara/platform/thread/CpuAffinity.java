@@ -101,6 +101,12 @@ public final class CpuAffinity {
     return invokeFunction(SET_AFFINITY, threadId, mask);
   }
 
+  /** Like {@link #trySetMask} for one CPU. It overwrites {@code mask}. */
+  static boolean tryPinThread(int threadId, int cpu, MemorySegment mask) {
+    mask.fill((byte) 0).setAtIndex(JAVA_LONG, cpu / Long.SIZE, 1L << cpu);
+    return trySetMask(threadId, mask);
+  }
+
   private static boolean invokeFunction(MethodHandle function, int threadId, MemorySegment mask) {
     try {
       return (int) function.invokeExact(threadId, mask.byteSize(), mask) == 0;

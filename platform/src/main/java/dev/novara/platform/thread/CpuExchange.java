@@ -2,19 +2,21 @@ package dev.novara.platform.thread;
 
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.agrona.concurrent.AtomicBuffer;
 import org.agrona.concurrent.IdleStrategy;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
 
 /**
- * Keeps the first of three spinning threads, the <i>primary</i>, on the fastest of their CPUs while
- * it is loaded. Each thread measures its own CPU. If a secondary thread has a faster one, the other
- * secondary exchanges the two, so the primary makes no system call, and the thread that makes them
- * never waits for a CPU. See journal/cpu-exchange.md.
+ * Keeps the first of a process's three spinning threads, the <i>primary</i>, on a fast CPU while it
+ * is loaded. Each thread measures its own CPU. The primary of the active process gets the fastest
+ * CPU of all processes that share a {@link CpuTable}, and any other primary that of its own
+ * process. The two secondary threads move each other and the primary to their assigned CPUs, so an
+ * active primary makes no system call. See journal/cpu-exchange.md.
  */
 public final class CpuExchange {
   public static final int THREAD_COUNT = 3;
@@ -24,72 +26,102 @@ public final class CpuExchange {
 
   private static final long SAMPLE_INTERVAL_NANOS = 2_000_000;
 
+  /** A thread that has not repeated its offer for this long may be paused, and unable to move. */
+  private static final long OFFER_TIMEOUT_NANOS = 3 * SAMPLE_INTERVAL_NANOS;
+
   /** A sample's weight in its CPU's moving average is the reciprocal of this. */
-  private static final int AVERAGE_LENGTH = 16;
+  private static final int AVERAGE_LENGTH = 8;
+
+  /**
+   * A sample counts as at most this share of the least. A round is as slow beside a hardware thread
+   * that only spins, which hardly prolongs the probe, as beside a busy one.
+   */
+  private static final int MAX_SAMPLE_PERCENT = 130;
 
   /** The primary is loaded if it completes a step in this time. Otherwise any core is enough. */
   private static final int LOADED_NANOS_PER_STEP = 500;
 
-  /** An exchange stalls all three threads for about 250 us, so a small gain does not pay. */
-  private static final int MAX_DURATION_PERCENT = 90;
+  /** An exchange stalls both threads for about 250 us, so a small gain does not pay. */
+  private static final int MAX_DURATION_PERCENT = 94;
 
-  /** The least time between two exchanges, and the time over which CPU time is compared. */
-  private static final long INTERVAL_NANOS = 25_000_000;
+  private static final long MIN_EXCHANGE_INTERVAL_NANOS = 10_000_000;
 
-  /** This long after the load, the primary returns to its own CPU, which may have fewer stalls. */
+  private static final long CPU_TIME_INTERVAL_NANOS = 25_000_000;
+
+  /** This long after the load, all threads return to their own CPUs, chosen for fewer stalls. */
   private static final long RETURN_DELAY_NANOS = 100_000_000;
 
   /** A thread that ran for less of an interval shares its CPU, which the probe cannot see. */
   private static final int MIN_CPU_TIME_PERCENT = 95;
 
   private static final int WARM_UP_COUNT = 20_000;
-  private static final long SUSPENDED = Long.MAX_VALUE;
 
-  /** Pins a thread to the CPU with {@code cpuIndex}, and returns false if that fails. */
+  /** Pins a thread to the CPU with {@code cpuNumber}, and returns false if that fails. */
   interface ThreadMover {
-    boolean tryMoveThread(int threadId, int cpuIndex);
+    boolean tryMoveThread(int threadId, int cpuNumber);
   }
 
+  /** What the exchange needs of the operating system. Each thread calls a factory once. */
+  record Host(
+      NanoClock clock,
+      Supplier<NanoClock> cpuClockFactory,
+      LongSupplier probe,
+      Supplier<ThreadMover> moverFactory) {}
+
+  private final CpuTable table;
+  private final int firstSlot;
   private final LongSupplier stepCount;
-  private final NanoClock clock;
-  private final Supplier<NanoClock> cpuClockFactory;
-  private final LongSupplier probe;
-  private final ThreadMover mover;
+  private final BooleanSupplier isActive;
+  private final Host host;
   private final Participant[] participants = new Participant[THREAD_COUNT];
 
-  /** For each CPU, {@link #AVERAGE_LENGTH} times its average duration of the probe, or 0. */
-  private final AtomicLongArray durationSums = new AtomicLongArray(THREAD_COUNT);
-
-  /** Is {@link #SUSPENDED} during an exchange, and after a failed one. */
-  private final AtomicLong nextExchangeNanos = new AtomicLong(Long.MIN_VALUE);
-
+  private volatile long nextExchangeNanos = Long.MIN_VALUE;
   private volatile boolean isStarted;
   private volatile boolean isLoaded;
 
   /**
+   * Sends all threads of {@code sharedMemory} to their own CPUs, so call it before this process
+   * pins its threads.
+   *
+   * @param processIndex differs for each running process that shares the memory
    * @param cpus those to which the threads are pinned, the primary's first
    * @param stepCount returns the primary's count of steps, on the primary
    */
-  public CpuExchange(List<Integer> cpus, LongSupplier stepCount) {
+  public CpuExchange(
+      AtomicBuffer sharedMemory,
+      int processIndex,
+      List<Integer> cpus,
+      LongSupplier stepCount,
+      BooleanSupplier isActive) {
     this(
+        sharedMemory,
+        processIndex,
+        cpus,
         stepCount,
-        SystemNanoClock.INSTANCE,
-        ThreadCpuClock::new,
-        CoreProbe::measureNanos,
-        createMover(cpus));
+        isActive,
+        new Host(
+            SystemNanoClock.INSTANCE,
+            ThreadCpuClock::new,
+            CoreProbe::measureNanos,
+            CpuExchange::createMover));
   }
 
   CpuExchange(
+      AtomicBuffer sharedMemory,
+      int processIndex,
+      List<Integer> cpus,
       LongSupplier stepCount,
-      NanoClock clock,
-      Supplier<NanoClock> cpuClockFactory,
-      LongSupplier probe,
-      ThreadMover mover) {
+      BooleanSupplier isActive,
+      Host host) {
+    table = new CpuTable(sharedMemory);
+    firstSlot = processIndex * THREAD_COUNT;
     this.stepCount = stepCount;
-    this.clock = clock;
-    this.cpuClockFactory = cpuClockFactory;
-    this.probe = probe;
-    this.mover = mover;
+    this.isActive = isActive;
+    this.host = host;
+    for (int index = 0; index < THREAD_COUNT; index++) {
+      table.initializeSlot(firstSlot + index, cpus.get(index));
+    }
+    table.assignOwnCpus();
   }
 
   /**
@@ -103,77 +135,86 @@ public final class CpuExchange {
 
   /** Has the measuring code compiled, which would otherwise stall the threads, and enables it. */
   public void start() {
-    NanoClock cpuClock = cpuClockFactory.get();
+    NanoClock cpuClock = host.cpuClockFactory().get();
     for (int index = 0; index < WARM_UP_COUNT; index++) {
-      long unused = probe.getAsLong() + cpuClock.nanoTime();
+      long unused = host.probe().getAsLong() + cpuClock.nanoTime();
     }
     isStarted = true;
   }
 
-  private static ThreadMover createMover(List<Integer> cpus) {
-    List<MemorySegment> masks =
-        cpus.stream().map(cpu -> CpuAffinity.allocateMask(List.of(cpu))).toList();
-    return (threadId, cpuIndex) -> CpuAffinity.trySetMask(threadId, masks.get(cpuIndex));
+  private static ThreadMover createMover() {
+    MemorySegment mask = CpuAffinity.allocateMask(List.of());
+    return (threadId, cpuNumber) -> CpuAffinity.tryPinThread(threadId, cpuNumber, mask);
   }
 
-  /** A sample counts as at most twice the average, because an interrupt can prolong it. */
   private void recordSample(int cpuIndex, long durationNanos) {
-    long sum = durationSums.get(cpuIndex);
-    long average = sum / AVERAGE_LENGTH;
-    durationSums.setRelease(
+    long limitNanos = table.updateLeastDuration(durationNanos) * MAX_SAMPLE_PERCENT / 100;
+    long limitedNanos = Math.min(durationNanos, limitNanos);
+    long sum = table.getDurationSum(cpuIndex);
+    table.setDurationSum(
         cpuIndex,
-        average == 0
-            ? AVERAGE_LENGTH * durationNanos
-            : sum - average + Math.min(durationNanos, 2 * average));
+        sum == 0 ? AVERAGE_LENGTH * limitedNanos : sum - sum / AVERAGE_LENGTH + limitedNanos);
   }
 
-  private boolean hasFasterCpu(Participant secondary) {
-    return secondary.hasExclusiveCpu
-        && 100 * durationSums.get(secondary.cpuIndex)
-            <= MAX_DURATION_PERCENT * durationSums.get(participants[0].cpuIndex);
-  }
-
-  private void exchangeCpus(Participant secondary, long nowNanos) {
-    long dueNanos = nextExchangeNanos.get();
-    if (nowNanos < dueNanos || !nextExchangeNanos.compareAndSet(dueNanos, SUSPENDED)) {
-      return;
+  private void assignFastestCpu(long nowNanos) {
+    long assignment = table.getAssignment();
+    int primaryCpuIndex = CpuTable.getCpuIndex(assignment, firstSlot);
+    long bestSum = table.getDurationSum(primaryCpuIndex) * MAX_DURATION_PERCENT / 100;
+    int bestSlot = firstSlot;
+    boolean takesAnyCpu = isActive.getAsBoolean();
+    for (int slot = 0; slot < CpuTable.SLOT_COUNT; slot++) {
+      int cpuIndex = CpuTable.getCpuIndex(assignment, slot);
+      long sum = table.getDurationSum(cpuIndex);
+      if ((takesAnyCpu || slot / THREAD_COUNT == firstSlot / THREAD_COUNT)
+          && sum > 0
+          && sum < bestSum
+          && nowNanos - table.getOfferNanos(slot) < OFFER_TIMEOUT_NANOS
+          && !table.isRefused(firstSlot, cpuIndex)
+          && !table.isRefused(slot, primaryCpuIndex)) {
+        bestSum = sum;
+        bestSlot = slot;
+      }
     }
-    Participant primary = participants[0];
-    int secondaryIndex = secondary.cpuIndex;
-    if (!secondary.tryMove(primary.cpuIndex)) {
-      return;
-    }
-    if (primary.tryMove(secondaryIndex)) {
-      nextExchangeNanos.set(nowNanos + INTERVAL_NANOS);
-    } else {
-      boolean unused = secondary.tryMove(secondaryIndex);
+    if (bestSlot != firstSlot) {
+      nextExchangeNanos = nowNanos + MIN_EXCHANGE_INTERVAL_NANOS;
+      table.exchangeCpus(assignment, firstSlot, bestSlot);
     }
   }
 
   private final class Participant implements IdleStrategy {
     private final int index;
+    private final int slot;
     private final IdleStrategy strategy;
-    private final NanoClock cpuClock = cpuClockFactory.get();
+    private final NanoClock cpuClock = host.cpuClockFactory().get();
+    private final ThreadMover mover = host.moverFactory().get();
+
+    /** Is set while one of the other threads moves this one. */
+    private final AtomicBoolean isMoving = new AtomicBoolean();
+
     private volatile int threadId;
     private volatile int cpuIndex;
-    private volatile boolean hasExclusiveCpu;
+    private long followedAssignment = CpuTable.OWN_CPUS;
+    private boolean hasExclusiveCpu;
     private int cycleCount;
     private long sampleNanos;
     private long sampleStepCount;
-    private long loadedNanos;
     private long intervalStartNanos;
     private long intervalStartCpuNanos;
 
     Participant(int index, IdleStrategy strategy) {
       this.strategy = strategy;
       this.index = index;
-      cpuIndex = index;
+      slot = firstSlot + index;
+      cpuIndex = slot;
     }
 
     @Override
     public void idle(int workCount) {
       if (cycleCount++ % CYCLES_PER_CLOCK_READ == 0) {
-        update(clock.nanoTime());
+        update(host.clock().nanoTime());
+      }
+      if (index != 0 && table.getAssignment() != followedAssignment && isStarted) {
+        moveOtherThreads();
       }
       strategy.idle(workCount);
     }
@@ -204,26 +245,35 @@ public final class CpuExchange {
         sampleStepCount = count;
       }
       if (isLoaded) {
-        loadedNanos = nowNanos;
-        recordSample(cpuIndex, probe.getAsLong());
+        recordSample(cpuIndex, host.probe().getAsLong());
       }
-      if (index != 0 && isStarted) {
-        placePrimary(participants[THREAD_COUNT - index], nowNanos);
+      if (!isStarted || (index == 0 && isActive.getAsBoolean())) {
+        return;
+      }
+      checkCpuTime(nowNanos);
+      if (isLoaded && hasExclusiveCpu) {
+        table.setOfferNanos(slot, nowNanos);
+      }
+      if (index != 0) {
+        updateAssignment(nowNanos);
       }
     }
 
-    private void placePrimary(Participant secondary, long nowNanos) {
-      checkCpuTime(nowNanos);
-      if (isLoaded
-          ? hasFasterCpu(secondary)
-          : secondary.cpuIndex == 0 && nowNanos - loadedNanos >= RETURN_DELAY_NANOS) {
-        exchangeCpus(secondary, nowNanos);
+    private void updateAssignment(long nowNanos) {
+      if (isLoaded) {
+        table.setLoadedNanos(nowNanos);
+        if (nowNanos >= nextExchangeNanos) {
+          assignFastestCpu(nowNanos);
+        }
+      } else if (table.getAssignment() != CpuTable.OWN_CPUS
+          && nowNanos - table.getLoadedNanos() >= RETURN_DELAY_NANOS) {
+        table.assignOwnCpus();
       }
     }
 
     private void checkCpuTime(long nowNanos) {
       long elapsedNanos = nowNanos - intervalStartNanos;
-      if (elapsedNanos >= INTERVAL_NANOS) {
+      if (elapsedNanos >= CPU_TIME_INTERVAL_NANOS) {
         long cpuNanos = cpuClock.nanoTime();
         hasExclusiveCpu =
             cpuNanos - intervalStartCpuNanos >= elapsedNanos / 100 * MIN_CPU_TIME_PERCENT;
@@ -232,12 +282,40 @@ public final class CpuExchange {
       }
     }
 
-    private boolean tryMove(int newCpuIndex) {
-      boolean isMoved = mover.tryMoveThread(threadId, newCpuIndex);
-      if (isMoved) {
-        cpuIndex = newCpuIndex;
+    /**
+     * A thread that must move itself leaves the primary to the other secondary if it can. It would
+     * otherwise wait behind the primary, in the middle of its work.
+     */
+    private void moveOtherThreads() {
+      long assignment = table.getAssignment();
+      Participant secondary = participants[THREAD_COUNT - index];
+      if (!hasAssignedCpu(assignment) && secondary.hasAssignedCpu(assignment)) {
+        return;
       }
-      return isMoved;
+      moveThread(secondary, assignment);
+      moveThread(participants[0], assignment);
+      boolean isComplete =
+          secondary.hasAssignedCpu(assignment) && participants[0].hasAssignedCpu(assignment);
+      followedAssignment = isComplete ? assignment : CpuTable.NO_ASSIGNMENT;
+    }
+
+    private boolean hasAssignedCpu(long assignment) {
+      return cpuIndex == CpuTable.getCpuIndex(assignment, slot);
+    }
+
+    private void moveThread(Participant other, long assignment) {
+      if (other.hasAssignedCpu(assignment) || !other.isMoving.compareAndSet(false, true)) {
+        return;
+      }
+      int newCpuIndex = CpuTable.getCpuIndex(table.getAssignment(), other.slot);
+      if (mover.tryMoveThread(other.threadId, table.getCpuNumber(newCpuIndex))
+          || newCpuIndex == other.slot) {
+        other.cpuIndex = newCpuIndex;
+      } else {
+        table.recordRefusal(other.slot, newCpuIndex);
+        table.assignOwnCpus();
+      }
+      other.isMoving.set(false);
     }
   }
 }

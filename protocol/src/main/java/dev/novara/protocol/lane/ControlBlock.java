@@ -2,6 +2,8 @@ package dev.novara.protocol.lane;
 
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
+import org.agrona.concurrent.AtomicBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The control file of a lane directory. Responders map it writable, and clients read-only.
@@ -14,6 +16,7 @@ import dev.novara.protocol.VenueSettings;
  * 1024  per seat, 256 bytes apart: epoch, base step
  * 4096  notification: a copy of a recent decision word, then the hints of the last round
  * 8192  decision word
+ * 10240  the sequencers' table of CPUs
  * </pre>
  *
  * <p>Readers poll the notification, so that the decision word stays in the sequencer's cache.
@@ -34,6 +37,7 @@ public final class ControlBlock {
   private static final int NOTIFICATION_OFFSET = 4096;
   private static final int HINTS_OFFSET = NOTIFICATION_OFFSET + Long.BYTES;
   private static final int DECISION_OFFSET = 8192;
+  private static final int CPU_TABLE_OFFSET = 10240;
 
   /** The hints are the start of the round's sweep, with a {@link SheddingCause} in the low bits. */
   private static final int CAUSE_MASK = 3;
@@ -109,6 +113,11 @@ public final class ControlBlock {
 
   public SharedMemory getMemory() {
     return memory;
+  }
+
+  /** Returns the memory in which the sequencers assign their CPUs to their threads. */
+  public AtomicBuffer wrapCpuTable() {
+    return new UnsafeBuffer(address + CPU_TABLE_OFFSET, SIZE_BYTES - CPU_TABLE_OFFSET);
   }
 
   public LaneSettings getSettings() {
