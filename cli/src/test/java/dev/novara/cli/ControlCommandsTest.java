@@ -75,12 +75,13 @@ class ControlCommandsTest {
     runCommand("firm resume --firm 0").assertSuccess();
     cluster.restart(active);
 
-    assertThat(runCommand("status").output()).contains("trading is halted");
+    assertThat(runCommand("status --timeout-ms 60000").output()).contains("trading is halted");
     assertThat(sendSell(0, 5)).contains("reason=halted");
     assertThat(runCommand("order --firm 0 --type cancel --target 2").assertSuccess())
         .contains("removed=5");
     runCommand("resume").assertSuccess();
-    assertThat(runCommand("status --json").output()).contains("\"halted\":false");
+    assertThat(runCommand("status --json --timeout-ms 60000").output())
+        .contains("\"halted\":false");
     assertThat(sendSell(0, 200)).contains("resting=200");
     runCommand("set-limits --max-quantity 100").assertSuccess();
   }

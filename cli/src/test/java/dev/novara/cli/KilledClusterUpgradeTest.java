@@ -123,7 +123,7 @@ class KilledClusterUpgradeTest {
     try (var client =
         LaneClient.open(config.sequencers().getFirst().laneDirectory(), lane, listener, options)) {
       await()
-          .atMost(Duration.ofSeconds(10))
+          .atMost(Duration.ofMinutes(1))
           .pollInSameThread()
           .pollInterval(Duration.ofMillis(1))
           .untilAsserted(

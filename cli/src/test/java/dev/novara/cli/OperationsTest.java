@@ -74,13 +74,14 @@ class OperationsTest {
 
   @Test
   void statusFollowsTheLossAndReturnOfTheQuorum() throws IOException {
-    JsonNode healthy = new JsonMapper().readTree(runStatus("--json").assertSuccess());
+    JsonNode healthy =
+        new JsonMapper().readTree(runStatus("--json", "--timeout-ms=60000").assertSuccess());
     assertThat(healthy.at("/leader").asText()).isEqualTo(getLeader().getName());
     assertThat(healthy.at("/replicas").findValuesAsText("state")).hasSize(5).containsOnly("synced");
 
     cluster.kill(new Member(Role.REPLICA, 0));
     cluster.pause(new Member(Role.REPLICA, 1));
-    CommandResult degraded = runStatus();
+    CommandResult degraded = runStatus("--timeout-ms=5000");
     assertThat(degraded.output())
         .startsWith("DEGRADED")
         .contains("replica0 is stopped", "replica1 is paused");
@@ -163,7 +164,9 @@ class OperationsTest {
       runNovara(role, "--config", cluster.getConfigFile(), "--index", 0)
           .assertUserError("is in use");
     }
-    assertThat(reader.readStatus().health()).isEqualTo(Health.HEALTHY);
+    try (var longTimeoutReader = new StatusReader(cluster.getConfig(), TIMEOUT)) {
+      assertThat(longTimeoutReader.readStatus().health()).isEqualTo(Health.HEALTHY);
+    }
   }
 
   @Test

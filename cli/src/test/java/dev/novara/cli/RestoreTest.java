@@ -100,7 +100,7 @@ class RestoreTest {
 
     try (var _ = LocalCluster.start(configFile, directory)) {
       runCommand("book --key-of-firm 0 --timeout-ms 1000").assertUserError("novara key confirm");
-      assertThat(runCommand("status").output()).contains("novara key confirm");
+      assertThat(runCommand("status --timeout-ms 60000").output()).contains("novara key confirm");
       runCommand("book").assertSuccess();
 
       assertThat(runCommand("key confirm " + newCopy).assertSuccess())

@@ -47,6 +47,9 @@ public final class ReplicaProcess implements AutoCloseable {
    */
   private static final boolean HAS_SPINNERS = Boolean.getBoolean("novara.replica.spinners");
 
+  /** In 10 ms, which is 1M steps/s. */
+  private static final long BURST_STEP_COUNT = 10_000;
+
   private final ResourceStack resources = new ResourceStack();
 
   private ReplicaProcess() {}
@@ -83,7 +86,7 @@ public final class ReplicaProcess implements AutoCloseable {
         resources.add(ReplicaDirectory.open(disk, identity, settings, clock));
     fileSystemDisk.createSpareArchive();
     if (config.idleMode() == IdleMode.SPIN) {
-      directory.enableZeroedFiles(path.toFile()::getUsableSpace);
+      directory.enableZeroedFiles(path.toFile()::getUsableSpace, BURST_STEP_COUNT);
     }
     // A hung archive must not delay the start.
     Thread.ofPlatform().name("archive-mode").daemon().start(() -> protectArchive(path));

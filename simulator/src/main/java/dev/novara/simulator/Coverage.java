@@ -24,6 +24,7 @@ public final class Coverage {
     PEER_CATCH_UPS,
     SNAPSHOT_INSTALLS,
     BACKFILLS,
+    ZEROED_SEGMENTS,
     REPLICA_SYNCS,
     DAMAGED_LOGS,
     BOOK_REBUILDS,

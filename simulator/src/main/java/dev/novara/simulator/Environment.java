@@ -11,7 +11,17 @@ record Environment(
     SplittableRandom random,
     Profile profile,
     Coverage coverage,
-    @Nullable Consumer<String> traceSink) {
+    @Nullable Consumer<String> traceSink,
+    boolean hasZeroedFiles) {
+
+  Environment(
+      Scheduler scheduler,
+      SplittableRandom random,
+      Profile profile,
+      Coverage coverage,
+      @Nullable Consumer<String> traceSink) {
+    this(scheduler, random, profile, coverage, traceSink, false);
+  }
 
   /** Returns a uniformly distributed duration from 1 to {@code maxNanos}. */
   long drawNanos(long maxNanos) {

@@ -13,18 +13,21 @@ final class PreemptibleDisk extends ForwardingDisk {
   private final LongSupplier flushNanos;
   private final Runnable flushListener;
   private final BooleanSupplier isHung;
+  private final Coverage coverage;
 
   PreemptibleDisk(
       Disk delegate,
       SimulatedProcess process,
       LongSupplier flushNanos,
       Runnable flushListener,
-      BooleanSupplier isHung) {
+      BooleanSupplier isHung,
+      Coverage coverage) {
     super(delegate);
     this.process = process;
     this.flushNanos = flushNanos;
     this.flushListener = flushListener;
     this.isHung = isHung;
+    this.coverage = coverage;
   }
 
   @Override
@@ -44,6 +47,9 @@ final class PreemptibleDisk extends ForwardingDisk {
   public void rename(String sourceName, String targetName) {
     process.reachPreemptionPoint(WRITE_WEIGHT);
     super.rename(sourceName, targetName);
+    if (sourceName.startsWith("zeros") && targetName.endsWith(".segment")) {
+      coverage.increment(Coverage.Event.ZEROED_SEGMENTS);
+    }
   }
 
   @Override

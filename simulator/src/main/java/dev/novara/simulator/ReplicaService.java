@@ -134,9 +134,23 @@ final class ReplicaService extends Service {
     process.addExitAction(disk::crashProcess);
     var preemptibleDisk =
         new PreemptibleDisk(
-            disk, process, this::drawFlushNanos, this::injectFlushFailure, () -> hangCount > 0);
+            disk,
+            process,
+            this::drawFlushNanos,
+            this::injectFlushFailure,
+            () -> hangCount > 0,
+            environment.coverage());
+    // The pool's timers are sized for seconds, and a run lasts a fraction of one.
+    int clockFactor = environment.hasZeroedFiles() ? 100 : 1;
     ReplicaDirectory directory =
-        ReplicaDirectory.open(preemptibleDisk, identity, StorageSettings.SIMULATION, process);
+        ReplicaDirectory.open(
+            preemptibleDisk,
+            identity,
+            StorageSettings.SIMULATION,
+            () -> clockFactor * process.nanoTime());
+    if (environment.hasZeroedFiles()) {
+      directory.enableZeroedFiles(() -> Long.MAX_VALUE, 1);
+    }
     int index = host.getIndex();
     Counters counters = Counters.createInMemory();
     Principal principal = Principal.ofReplica(index);

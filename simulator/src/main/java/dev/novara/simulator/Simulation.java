@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs seeds. A seed decides the topology, the load, the faults and every interleaving. */
 public final class Simulation {
+  /** From this seed on, replicas use zeroed files. Lower seeds keep their schedules. */
+  static final long FIRST_ZEROED_FILES_SEED = 1_000_000;
+
   private static final long FAULT_PHASE_NANOS = 120 * Profile.MILLISECOND;
 
   /** One seed in this many then loses its cluster, and restores one backup twice. */
@@ -41,10 +44,15 @@ public final class Simulation {
     var random = new SplittableRandom(seed);
     Profile profile = Profile.draw(random);
     var coverage = new Coverage();
+    boolean hasZeroedFiles = seed >= FIRST_ZEROED_FILES_SEED;
     BackupStore backups = seed % SEEDS_PER_RESTORE == 0 ? new BackupStore() : null;
-    runCluster(new Environment(new Scheduler(), random, profile, coverage, traceSink), backups);
+    runCluster(
+        new Environment(new Scheduler(), random, profile, coverage, traceSink, hasZeroedFiles),
+        backups);
     for (int count = 0; count < RESTORE_COUNT && backups != null && backups.hasBackup(); count++) {
-      runCluster(new Environment(new Scheduler(), random, profile, coverage, traceSink), backups);
+      runCluster(
+          new Environment(new Scheduler(), random, profile, coverage, traceSink, hasZeroedFiles),
+          backups);
     }
     return coverage;
   }

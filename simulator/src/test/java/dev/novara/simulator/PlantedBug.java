@@ -40,6 +40,10 @@ enum PlantedBug {
   SKIP_BLOCKS_WITHOUT_QUORUM("consensus.catchup.PeerCatchUp", "hasEnoughOffers", replaceResult(1)),
   INCOMPLETE_PEER_OFFERS_SNAPSHOT(
       "replica.storage.ReplicaDirectory", "isLogComplete", replaceResult(1)),
+  ZEROED_FILE_RENAMED_WITHOUT_SYNC(
+      "replica.storage.log.SegmentMaintenance",
+      "openReplacedSpare",
+      replaceCall("syncDirectory", CodeBuilder::pop)),
   IGNORE_PROMISE("consensus.voter.Voter", "isFenced", replaceResult(0)),
   COUNT_EMPTY_GRANTS(
       "consensus.election.ElectionQuorum",

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.simulator.Violation.Kind;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,10 +18,10 @@ class PlantedBugTest {
   private static final PlantedBugLoader LOADER = new PlantedBugLoader();
 
   /** Runs inside the loader, and returns the message of the first violation. */
-  public static final class SeedSearch implements Function<Integer, String> {
+  public static final class SeedSearch implements BiFunction<Long, Integer, String> {
     @Override
-    public String apply(Integer runCount) {
-      return Simulation.runSeeds(1, runCount, 1, _ -> {}).violations().values().stream()
+    public String apply(Long firstSeed, Integer runCount) {
+      return Simulation.runSeeds(firstSeed, runCount, 1, _ -> {}).violations().values().stream()
           .map(Violation::getMessage)
           .findFirst()
           .orElse("no violation");
@@ -121,9 +122,19 @@ class PlantedBugTest {
   @SuppressWarnings("unchecked")
   void randomSeedsFindTheBug(PlantedBug bug, String expectedKinds) throws Exception {
     PlantedBugLoader.enableBug(bug);
-    var search = (Function<Integer, String>) createInLoader(SeedSearch.class.getName());
+    var search = (BiFunction<Long, Integer, String>) createInLoader(SeedSearch.class.getName());
 
-    assertThat(search.apply(1000)).containsPattern("^(" + expectedKinds + "): ");
+    assertThat(search.apply(1L, 1000)).containsPattern("^(" + expectedKinds + "): ");
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void seedsWithZeroedFilesFindTheBug() throws Exception {
+    PlantedBugLoader.enableBug(PlantedBug.ZEROED_FILE_RENAMED_WITHOUT_SYNC);
+    var search = (BiFunction<Long, Integer, String>) createInLoader(SeedSearch.class.getName());
+
+    assertThat(search.apply(Simulation.FIRST_ZEROED_FILES_SEED, 1000))
+        .containsPattern("^(FINAL_CHANGED|FINAL_WITHOUT_QUORUM|NO_PROGRESS|EXCEPTION): ");
   }
 
   @ParameterizedTest

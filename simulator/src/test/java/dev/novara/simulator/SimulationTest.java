@@ -16,11 +16,23 @@ class SimulationTest {
 
     assertThat(report.violations()).isEmpty();
     assertThat(Fault.values()).allMatch(fault -> report.coverage().getCount(fault) > 0);
-    // These two are rare, and have scripted tests.
+    // The first two are rare, and have scripted tests. The third needs higher seeds.
     assertThat(
             EnumSet.complementOf(
-                EnumSet.of(Coverage.Event.DAMAGED_LOGS, Coverage.Event.SNAPSHOT_INSTALLS)))
+                EnumSet.of(
+                    Coverage.Event.DAMAGED_LOGS,
+                    Coverage.Event.SNAPSHOT_INSTALLS,
+                    Coverage.Event.ZEROED_SEGMENTS)))
         .allMatch(event -> report.coverage().getCount(event) > 0);
+  }
+
+  @Test
+  void seedsWithZeroedFilesKeepEveryPromise() {
+    Simulation.Report report =
+        Simulation.runSeeds(Simulation.FIRST_ZEROED_FILES_SEED, 30, 1, _ -> {});
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.coverage().getCount(Coverage.Event.ZEROED_SEGMENTS)).isPositive();
   }
 
   @Test

@@ -245,9 +245,10 @@ public final class ReplicaDirectory implements AutoCloseable {
    * flushed faster. Call it before that agent runs.
    *
    * @param freeBytesSupplier returns the usable space of the directory's file system
+   * @param burstStepCount the count of steps in 10 ms from which a load is a burst
    */
-  public void enableZeroedFiles(LongSupplier freeBytesSupplier) {
-    log.getMaintenance().enableZeroedFiles(settings, freeBytesSupplier);
+  public void enableZeroedFiles(LongSupplier freeBytesSupplier, long burstStepCount) {
+    log.getMaintenance().enableZeroedFiles(settings, freeBytesSupplier, burstStepCount);
   }
 
   /**

@@ -101,13 +101,15 @@ public final class SegmentMaintenance implements Agent {
   }
 
   /** See {@link ReplicaDirectory#enableZeroedFiles}. */
-  public void enableZeroedFiles(StorageSettings settings, LongSupplier freeBytesSupplier) {
+  public void enableZeroedFiles(
+      StorageSettings settings, LongSupplier freeBytesSupplier, long burstStepCount) {
     // A segment exceeds its size by up to one group, and then needs its reserve.
     int fileBytes = settings.segmentBytes() + 3 * settings.maxGroupBytes();
     pool =
         new ZeroedFilePool(
             disk,
             freeBytesSupplier,
+            burstStepCount,
             fileBytes,
             settings.maxGroupBytes(),
             view.getState().flushed().lastStep(),

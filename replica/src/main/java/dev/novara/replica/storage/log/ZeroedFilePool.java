@@ -19,9 +19,6 @@ final class ZeroedFilePool {
   /** The pool is filled only above this many times its size of free space, and kept above half. */
   static final int FREE_SPACE_FACTOR = 8;
 
-  /** A burst has this many steps in one interval, which is 1M steps/s. */
-  static final long BURST_STEP_COUNT = 10_000;
-
   static final long INTERVAL_NANOS = 10_000_000;
 
   /** The pool is filled again once no burst has been seen for this long. */
@@ -34,6 +31,7 @@ final class ZeroedFilePool {
 
   private final Disk disk;
   private final LongSupplier freeBytesSupplier;
+  private final long burstStepCount;
   private final int fileBytes;
   private final int chunkBytes;
   private final PageBuffer zeros;
@@ -52,12 +50,14 @@ final class ZeroedFilePool {
   ZeroedFilePool(
       Disk disk,
       LongSupplier freeBytesSupplier,
+      long burstStepCount,
       int fileBytes,
       int chunkBytes,
       long lastStep,
       long nowNanos) {
     this.disk = disk;
     this.freeBytesSupplier = freeBytesSupplier;
+    this.burstStepCount = burstStepCount;
     this.fileBytes = fileBytes;
     this.chunkBytes = chunkBytes;
     zeros = new PageBuffer(disk, chunkBytes);
@@ -71,7 +71,7 @@ final class ZeroedFilePool {
   /** Measures the load since the last call, and deletes the files if the space is needed. */
   void update(long lastStep, long nowNanos) {
     double intervalCount = Math.max(1, (double) (nowNanos - sampleNanos) / INTERVAL_NANOS);
-    isInBurst = (double) (lastStep - sampledStep) >= BURST_STEP_COUNT * intervalCount;
+    isInBurst = (double) (lastStep - sampledStep) >= burstStepCount * intervalCount;
     isIdle = lastStep == sampledStep;
     sampledStep = lastStep;
     sampleNanos = nowNanos;

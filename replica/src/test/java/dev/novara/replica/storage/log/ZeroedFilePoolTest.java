@@ -30,7 +30,7 @@ class ZeroedFilePoolTest {
       new StorageSettings(128 << 10, 32 << 10, 64 << 10, 0, 16 << 10);
   private static final int FILE_BYTES = SETTINGS.segmentBytes() + 3 * SETTINGS.maxGroupBytes();
   private static final int FILL_INTERVAL_COUNT = 50;
-  private static final int BURST_STEPS = (int) ZeroedFilePool.BURST_STEP_COUNT;
+  private static final int BURST_STEPS = 10_000;
 
   /** A directory whose clock advances by one interval of the pool in each {@link #runIntervals}. */
   private static final class Replica {
@@ -47,7 +47,7 @@ class ZeroedFilePoolTest {
     Replica(long seed) {
       disk = BlockChain.createFormattedDisk(seed);
       directory = ReplicaDirectory.open(disk, BlockChain.IDENTITY, SETTINGS, () -> nowNanos);
-      directory.enableZeroedFiles(() -> freeBytes);
+      directory.enableZeroedFiles(() -> freeBytes, BURST_STEPS);
       for (int index = 0; index < BURST_STEPS; index++) {
         steps.add(1, OrderType.CANCEL, 0, index, index, 0, 0);
       }
