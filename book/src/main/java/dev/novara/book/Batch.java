@@ -134,6 +134,10 @@ final class Batch {
     return getUnsignedInt(base, StepRecords.getRemoveItem(record) + TARGETS);
   }
 
+  long getAllocationPosition() {
+    return allocationPosition;
+  }
+
   void commit() {
     boolean isIdle = endStep == 0;
     if (!isIdle) {

@@ -51,6 +51,7 @@ public final class OrderBook implements AutoCloseable {
   private final PassiveLimits passiveLimits;
   private final Matcher matcher;
   private final Batch batch;
+  private final YoungMemoryWarmer warmer;
   private final BookSnapshot snapshot;
   private final EventBatch batchEvents;
 
@@ -89,6 +90,7 @@ public final class OrderBook implements AutoCloseable {
     matcher = new Matcher(search, store, capacity, batchEvents, controls);
     var rules = new StepRules(base, search, store, matcher, controls, passiveLimits);
     batch = new Batch(base, table, search, store, passiveLimits, rules, matcher);
+    warmer = new YoungMemoryWarmer(base, layout);
     snapshot = new BookSnapshot(base, settings, controls, search, store, table);
     memory.clear(Layout.OPERATIONS, Layout.NURSERY);
     BatchDecoder.initializeTable(base);
@@ -293,6 +295,11 @@ public final class OrderBook implements AutoCloseable {
 
   public long getLastStep() {
     return committedStep + appliedCount;
+  }
+
+  /** Loads a few of the lines that the next requests probably need. It changes nothing. */
+  public void warmCaches() {
+    warmer.loadNextLines(batch.getAllocationPosition());
   }
 
   public int getRestingOrderCount() {

@@ -138,6 +138,21 @@ class RoundEngineTest {
   }
 
   @Test
+  void guardLeavesTheNewestRequestsToASequencerThatResumes() {
+    client.sendOrders(3);
+    lanes.clock.advance(LaneFixture.BOUND_NANOS - 1000);
+    client.sendOrders(2);
+    lanes.clock.advance(1000);
+    lanes.guard.doWork();
+    lanes.guard.doWork();
+    assertThat(client.poll()).hasSize(3).allMatch(Answer::isBusy);
+
+    sequencer.engine.doWork();
+
+    assertThat(client.countApplied()).isEqualTo(2);
+  }
+
+  @Test
   void burstOnOneLaneLeavesTheOthersTheirShare() {
     clients.forEach(each -> each.sendOrders(each == client ? 900 : 2));
     runRoundWithAllowance(20);

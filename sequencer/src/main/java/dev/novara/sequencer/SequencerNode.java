@@ -173,7 +173,7 @@ public final class SequencerNode {
             counters);
   }
 
-  /** Returns the engine, which only the round agent's thread may use once it runs. */
+  /** Returns the engine, most of whose methods are for the round agent's thread once it runs. */
   public RoundEngine getEngine() {
     return engine;
   }

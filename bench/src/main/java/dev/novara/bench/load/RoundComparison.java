@@ -1,6 +1,8 @@
 package dev.novara.bench.load;
 
+import dev.novara.bench.report.MetricsCalculator;
 import dev.novara.platform.thread.CpuAffinity;
+import dev.novara.protocol.Limits;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -117,7 +119,7 @@ public final class RoundComparison implements Callable<Integer> {
   /** Returns each rig's running totals after {@code count} more turns. */
   private long[][] runTurns(List<Integer> cpus, double rate, int count)
       throws InterruptedException {
-    long[][] totals = new long[rigs.size()][4];
+    long[][] totals = new long[rigs.size()][RoundRig.TOTAL_COUNT + 2 * Limits.MAX_LANES];
     long firstNanos = System.nanoTime() + TURN_NANOS;
     List<Thread> threads = new ArrayList<>();
     for (int cpu : cpus) {
@@ -144,7 +146,7 @@ public final class RoundComparison implements Callable<Integer> {
   private static synchronized void addTotals(long[][] totals, long[][] threadTotals) {
     for (int index = 0; index < totals.length; index++) {
       long[] sums = totals[index];
-      long[] addends = threadTotals[index];
+      long[] addends = Arrays.copyOf(threadTotals[index], sums.length);
       Arrays.setAll(sums, column -> sums[column] + addends[column]);
     }
   }
@@ -153,12 +155,22 @@ public final class RoundComparison implements Callable<Integer> {
     double[] counts = new double[totals.length];
     Arrays.setAll(counts, column -> (double) (totals[column] - previousTotals[column]));
     double seconds = turnCount * (LOAD_NANOS / 1e9);
+    double quietCount = 0;
+    double quietBusyCount = 0;
+    for (int index = RoundRig.TOTAL_COUNT; index < counts.length; index += 2) {
+      if (counts[index] < MetricsCalculator.QUIET_LANE_RATE * seconds) {
+        quietCount += counts[index];
+        quietBusyCount += counts[index + 1];
+      }
+    }
     System.out.printf(
-        "offered=%,.0f/s enqueued=%,.0f/s applied=%.2fM/s busy=%.2f%% steps=%.1f lost=%.2f%% %s%n",
+        "offered=%,.0f/s enqueued=%,.0f/s applied=%.2fM/s busy=%.2f%% quiet=%.2f%%"
+            + " steps=%.1f lost=%.2f%% %s%n",
         rate,
         counts[3] / seconds,
         counts[0] / seconds / 1e6,
         100 * (1 - counts[0] / counts[3]),
+        100 * quietBusyCount / quietCount,
         counts[0] / counts[1],
         100 * counts[2] / counts[1],
         variant);

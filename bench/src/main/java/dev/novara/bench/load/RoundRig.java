@@ -29,6 +29,7 @@ import dev.novara.sequencer.round.Guard;
 import dev.novara.sequencer.round.RoundCounters;
 import dev.novara.sequencer.round.RoundEngine;
 import dev.novara.sequencer.round.RoundWarmUp;
+import dev.novara.sequencer.round.ScratchEngine;
 import dev.novara.sequencer.round.StepQueue;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -50,6 +51,9 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
 
   /** Before and after a turn's load, the clients reconnect and get their last responses. */
   static final long MARGIN_NANOS = 2_000_000;
+
+  /** The totals that precede those of the lanes. */
+  static final int TOTAL_COUNT = 4;
 
   private static final NanoClock CLOCK = SystemNanoClock.INSTANCE;
   private static final int FINALITY_BOUND_NANOS = 10_000_000;
@@ -104,6 +108,7 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
     gate.setStepLimit(Long.MAX_VALUE);
     var trace = CommitTrace.create(directory.resolve("trace"), TRACE_CAPACITY);
     engine = new RoundEngine(control, lanes, 0, book, queue, gate, CLOCK, counters, trace);
+    engine.setScratchEngine(new ScratchEngine(CLOCK));
     engine.activate(1);
     guards =
         IntStream.range(0, 2)
@@ -137,16 +142,21 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
    * Runs thread {@code threadIndex} for one turn.
    *
    * @param turn the start and the end of its load, and the rate, or 0 to load the resting orders
-   * @return this thread's running totals of steps, rounds, lost rounds and enqueued requests
+   * @return this thread's running totals of steps, rounds, lost rounds and enqueued requests, and
+   *     then of each lane's swept and BUSY requests
    */
   @Override
   public long[] apply(Integer threadIndex, long[] turn) {
-    long[] totals = new long[4];
+    long[] totals = new long[TOTAL_COUNT + 2 * drivers.length];
     if (threadIndex == 0) {
       runAgent(engine, turn[1]);
       totals[0] = book.getLastStep();
       totals[1] = counters.getCounter(RoundCounters.ROUNDS).get();
       totals[2] = counters.getCounter(RoundCounters.LOST_ROUNDS).get();
+      for (int lane = 0, index = TOTAL_COUNT; lane < drivers.length; lane++) {
+        totals[index++] = counters.getCounter(RoundCounters.REQUESTS, "lane", lane).get();
+        totals[index++] = counters.getCounter(RoundCounters.LANE_BUSY, "lane", lane).get();
+      }
     } else if (threadIndex == 1) {
       consumeSteps(turn[1]);
     } else if (threadIndex < SERVER_THREAD_COUNT) {

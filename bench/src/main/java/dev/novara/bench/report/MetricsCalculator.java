@@ -21,7 +21,7 @@ public final class MetricsCalculator {
   private static final int PERCENTILES_PER_DECADE = 8;
 
   /** A lane is quiet if it offers fewer requests per second. */
-  private static final double QUIET_LANE_RATE = 300_000;
+  public static final double QUIET_LANE_RATE = 300_000;
 
   private final RunStatistics statistics;
   private final RunStatistics.Settings settings;

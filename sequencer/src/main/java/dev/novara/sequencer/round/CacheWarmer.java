@@ -1,18 +1,17 @@
 package dev.novara.sequencer.round;
 
 import dev.novara.book.OrderBook;
-import dev.novara.protocol.OrderFlags;
-import dev.novara.protocol.OrderType;
-import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes up the requests of <i>dry runs</i>: rounds that an idle sequencer applies and rolls back,
- * to keep a round's code and data in the caches. After 10 ms without them, a round takes over 10 us
- * of cache and TLB misses, and loses. See journal/idle-caches.md.
+ * Keeps an idle sequencer's caches filled. After 10 ms without it, a round takes over 10 us of
+ * cache and TLB misses, and loses. <i>Dry runs</i> are rounds of made-up requests that are rolled
+ * back, and touch the data of a round. A {@link ScratchEngine} runs all of its code. See
+ * journal/race-after-idle.md.
  */
 final class CacheWarmer {
   /** The requests of one dry run. They are of different firms, unless the venue has fewer. */
@@ -20,20 +19,8 @@ final class CacheWarmer {
 
   private static final int INTERVAL_NANOS = 6000;
 
-  /** The orders are up to this many ticks behind the best price. */
-  private static final int PRICE_RANGE = 64;
-
-  private static final int[] TYPES = {
-    OrderType.LIMIT,
-    OrderType.CANCEL,
-    OrderType.LIMIT,
-    OrderType.REPLACE,
-    OrderType.LIMIT,
-    OrderType.CANCEL,
-    OrderType.MARKET
-  };
-
   private final OrderBook book;
+  private final IdleFlow flow;
   private final LaneSweeper sweeper;
   private final FirmGate firmGate;
   private final MemorySegment slots =
@@ -42,12 +29,29 @@ final class CacheWarmer {
   private final long[] requests = new long[REQUEST_COUNT];
 
   private long nextNanos;
-  private int requestIndex;
+  private boolean isScratchRoundDue;
+  private volatile @Nullable ScratchEngine scratchEngine;
 
   CacheWarmer(OrderBook book, LaneSweeper sweeper, FirmGate firmGate) {
     this.book = book;
+    flow = new IdleFlow(book);
     this.sweeper = sweeper;
     this.firmGate = firmGate;
+  }
+
+  void setScratchEngine(ScratchEngine engine) {
+    scratchEngine = engine;
+  }
+
+  /** Uses the time after an idle decision. One scratch round follows each dry run. */
+  void warmCaches(long nowNanos) {
+    ScratchEngine engine = scratchEngine;
+    if (isScratchRoundDue && engine != null) {
+      isScratchRoundDue = false;
+      engine.runRound(nowNanos);
+    } else {
+      book.warmCaches();
+    }
   }
 
   void recordUse(long nowNanos) {
@@ -67,28 +71,25 @@ final class CacheWarmer {
       requests[index] = writeRequest(index * LaneLayout.SLOT_BYTES, nowNanos);
     }
     sweeper.warmLanes(requests);
+    isScratchRoundDue = true;
     return slots.address();
   }
 
   /** Fills the slot at {@code offset}, and returns its {@link RequestWord}. */
   private long writeRequest(int offset, long nowNanos) {
-    requestIndex = (requestIndex + 1) & Integer.MAX_VALUE;
-    int firmCount = book.getSettings().firmCount();
-    int firm = requestIndex % firmCount;
-    int lane = book.getSettings().getLane(firm);
-    int side = (requestIndex / PRICE_RANGE) & OrderFlags.SELL;
-    int price = book.getBestPrice(side) + (2 * side - 1) * (requestIndex % PRICE_RANGE);
-    int type = TYPES[requestIndex % TYPES.length];
+    flow.generateRequest();
     LaneLayout.writeRequest(
         SharedMemory.DIRECT,
         slots.address() + offset,
-        StepBatch.packHeader(firm, type, side),
+        flow.getHeader(),
         nowNanos,
-        book.getLastOrderId(firm) + 1,
-        type >= OrderType.CANCEL ? book.getNewestOrderId(firm) : 0,
-        StepBatch.packPriceQuantity(Math.max(price, 1), 1));
+        flow.getClientOrderId(),
+        flow.getTargetOrderId(),
+        flow.getPriceQuantity());
     // A permit is returned after the run, but taking new ones would raise the firm's burst.
-    boolean usesPermit = firmGate.hasPermit(firm) && offset / LaneLayout.SLOT_BYTES < firmCount;
-    return RequestWord.packRing(lane, offset) | (usesPermit ? 0 : RequestWord.NO_PERMIT);
+    boolean usesPermit =
+        firmGate.hasPermit(flow.getFirm())
+            && offset / LaneLayout.SLOT_BYTES < book.getSettings().firmCount();
+    return RequestWord.packRing(flow.getLane(), offset) | (usesPermit ? 0 : RequestWord.NO_PERMIT);
   }
 }

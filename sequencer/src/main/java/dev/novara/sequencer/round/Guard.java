@@ -9,8 +9,8 @@ import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers BUSY to every open request when the cutoff nears the bound. It reads no lane: moving the
- * cutoff to the present is one compare-and-set, whatever the load.
+ * Answers BUSY to the older open requests when the cutoff nears the bound. It reads no lane: moving
+ * the cutoff is one compare-and-set, whatever the load.
  */
 public final class Guard implements Agent {
   /** Decisions that this guard won. */
@@ -19,6 +19,7 @@ public final class Guard implements Agent {
   private final NanoClock clock;
   private final DecisionWriter decision;
   private final long ageNanos;
+  private final long newAgeNanos;
   private final AtomicCounter commitCounter;
   private @Nullable FreezeForecast forecast;
 
@@ -33,6 +34,7 @@ public final class Guard implements Agent {
     decision = new DecisionWriter(control, clock, counters, trace);
     RoundTiming timing = RoundTiming.forBound(control.getSettings().boundNanos());
     ageNanos = timing.guardAgeNanos() + (long) slot * timing.guardStaggerNanos();
+    newAgeNanos = timing.guardNewAgeNanos();
     commitCounter = counters.getCounter(COMMITS);
   }
 
@@ -48,7 +50,7 @@ public final class Guard implements Agent {
     boolean isDue = nowNanos - decision.getCutoffNanos() >= ageNanos;
     if (!isDue) {
       decision.pollNotification(nowNanos);
-    } else if (decision.tryCommit(decision.getWord(), 0, nowNanos, nowNanos)) {
+    } else if (decision.tryCommit(decision.getWord(), 0, nowNanos - newAgeNanos, nowNanos)) {
       decision.announce(0, 0);
       commitCounter.incrementRelease();
     }

@@ -170,6 +170,11 @@ public final class RoundEngine implements Agent {
     return firmGate.getRegistrationGate();
   }
 
+  /** Makes the engine run {@code engine}'s rounds while it is idle. Any thread may call it. */
+  public void setScratchEngine(ScratchEngine engine) {
+    warmer.setScratchEngine(engine);
+  }
+
   /** Makes a warm-up's engine run the vector code before it is compiled. */
   void setWarmingVectors(boolean isWarming) {
     isWarmingVectors = isWarming;
@@ -221,6 +226,7 @@ public final class RoundEngine implements Agent {
       warmer.recordUse(startNanos);
     } else if (isRefreshDue) {
       commit(startNanos - timing.idleAgeNanos(), startNanos, 0);
+      warmer.warmCaches(startNanos);
     }
 
     if (periodNanos < boundNanos) {

@@ -25,7 +25,13 @@ final class RoundPlanner {
   private static final int MIN_LIST_CAPACITY = 8;
 
   /** The reserve of an idle sequencer. It falls with the utilization, where it sheds requests. */
-  private static final int MAX_RESERVE_NANOS = 900;
+  private static final int MAX_RESERVE_NANOS = 1200;
+
+  /** A cutoff this long before a sweep sheds almost nothing of clients that stamp last. */
+  private static final int MIN_VISIBILITY_NANOS = 100;
+
+  /** The next round gets this much more time if that only shortens the visibility. */
+  private static final int VISIBILITY_RESERVE_NANOS = 600;
 
   /** The margin is steady if one round is lost for this many that are won. */
   private static final int WON_ROUNDS_PER_LOSS = 32;
@@ -136,11 +142,14 @@ final class RoundPlanner {
 
   /**
    * Returns the cutoff of a round. It leaves open every request that the round's sweep can have
-   * missed, unless the next sweep's window starts later.
+   * missed, unless the next sweep's window starts later, or nearly as late.
    */
   long chooseCutoff(long sweepNanos, long respondedNanos) {
     long losslessNanos = Math.min(sweepNanos - visibilityNanos, respondedNanos - idleAgeNanos);
-    return Math.max(losslessNanos, respondedNanos + (long) finishNanos - windowNanos);
+    long requiredNanos = respondedNanos + (long) finishNanos - windowNanos;
+    long preferredNanos =
+        Math.min(requiredNanos + VISIBILITY_RESERVE_NANOS, sweepNanos - MIN_VISIBILITY_NANOS);
+    return Math.max(Math.max(losslessNanos, preferredNanos), requiredNanos);
   }
 
   /** Records a round's time from its start to the arrival of its slots, and then to its commit. */

@@ -5,6 +5,8 @@ package dev.novara.sequencer.round;
  *
  * @param guardAgeNanos the age at which the first guard answers
  * @param guardStaggerNanos how much later each further guard answers
+ * @param guardNewAgeNanos the age to which a guard moves the cutoff. A sequencer that was only slow
+ *     can still apply the newer requests.
  * @param commitAgeNanos the age by which the sequencer plans to commit
  * @param visibilityNanos how long a request may take from its timestamp to the sequencer's cache
  *     without being shed
@@ -14,6 +16,7 @@ package dev.novara.sequencer.round;
 record RoundTiming(
     int guardAgeNanos,
     int guardStaggerNanos,
+    int guardNewAgeNanos,
     int commitAgeNanos,
     int visibilityNanos,
     int refreshAgeNanos,
@@ -34,21 +37,27 @@ record RoundTiming(
   static RoundTiming forBound(int boundNanos) {
     if (boundNanos >= SLEEPING_BOUND_NANOS) {
       int unitNanos = boundNanos / 20;
-      return divideWindow(12 * unitNanos, unitNanos, 11 * unitNanos, 2 * unitNanos);
+      return divideWindow(12 * unitNanos, unitNanos, 0, 11 * unitNanos, 2 * unitNanos);
     }
     int guardAgeNanos = boundNanos - GUARD_MARGIN_NANOS - (boundNanos - 5000) / 20;
     return divideWindow(
         guardAgeNanos,
         GUARD_STAGGER_NANOS,
+        guardAgeNanos * 4 / 9,
         guardAgeNanos - COMMIT_MARGIN_NANOS - (boundNanos - 5000) / 50,
         Math.max(MIN_VISIBILITY_NANOS, boundNanos / 12));
   }
 
   private static RoundTiming divideWindow(
-      int guardAgeNanos, int guardStaggerNanos, int commitAgeNanos, int visibilityNanos) {
+      int guardAgeNanos,
+      int guardStaggerNanos,
+      int guardNewAgeNanos,
+      int commitAgeNanos,
+      int visibilityNanos) {
     return new RoundTiming(
         guardAgeNanos,
         guardStaggerNanos,
+        guardNewAgeNanos,
         commitAgeNanos,
         visibilityNanos,
         commitAgeNanos / 3,
