@@ -12,6 +12,7 @@ import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.runtime.UncheckedArrays;
 import java.lang.invoke.VarHandle;
 import java.util.function.Function;
 
@@ -186,13 +187,22 @@ public final class LaneDriver {
     return System.nanoTime();
   }
 
+  /** Returns a bit for each cancel among the first {@code count} requests of a batch. */
+  private static long findCancels(long[] words, int count) {
+    long mask = 0;
+    for (long offset = (count - 1L) * StepBatch.WORDS_PER_STEP;
+        offset >= 0;
+        offset -= StepBatch.WORDS_PER_STEP) {
+      int type = StepBatch.unpackType(UncheckedArrays.getLong(words, offset));
+      // A comparison would compile to a branch that is mispredicted for every second request.
+      mask = 2 * mask + ((1 << OrderType.CANCEL) >>> type & 1);
+    }
+    return mask;
+  }
+
   private long publishBatch() {
     int offeredCount = batch.getCount();
-    long cancelMask = 0;
-    for (int index = 0; index < offeredCount; index++) {
-      // A comparison would compile to a branch that is mispredicted for every second request.
-      cancelMask |= (long) ((1 << OrderType.CANCEL) >>> batch.getType(index) & 1) << index;
-    }
+    long cancelMask = findCancels(batch.getWords(), offeredCount);
     skewNanos = -skewNanos;
     long stageNanos = System.nanoTime();
     lastStageNanos = stageNanos;

@@ -1,9 +1,14 @@
 package dev.novara.bench.workload;
 
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
+import static java.util.Objects.requireNonNull;
+
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
@@ -191,9 +196,10 @@ public final class OrderFlow {
     int drawShift =
         deviation > 0 ? RequestTemplates.SURPLUS_DRAW_SHIFT : RequestTemplates.DEFICIT_DRAW_SHIFT;
     long threshold = Math.min(conversionThreshold, RequestTemplates.CONVERSION_RANGE);
+    long[] source = requireNonNull(templates);
     long mask = 0;
-    for (int offset = firstOffset + 2 * count - 2; offset >= firstOffset; offset -= 2) {
-      mask = 2 * mask + RequestTemplates.getRewriteBit(templates[offset], drawShift, threshold);
+    for (long offset = firstOffset + 2L * count - 2; offset >= firstOffset; offset -= 2) {
+      mask = 2 * mask + RequestTemplates.getRewriteBit(getLong(source, offset), drawShift, threshold);
     }
     return mask;
   }
@@ -203,6 +209,8 @@ public final class OrderFlow {
     if (templateOffset + 2 * MAX_COUNT > templates.length) {
       templateOffset = 2 * random.nextInt(MAX_COUNT);
     }
+    // With these checks, the indexes of the unchecked loops over the batch are in range.
+    Objects.checkIndex(count, Math.min(MAX_COUNT, batch.getCapacity()) + 1);
     int firstOffset = templateOffset;
     writeLimitOrders(batch.getWords(), firstOffset, count);
     if (idRange > 1) {
@@ -217,24 +225,31 @@ public final class OrderFlow {
 
   private void writeLimitOrders(long[] words, int firstOffset, int count) {
     // Without deoptimization the compiler moves no load out of a loop, so these are locals.
-    long[] source = templates;
+    long[] source = requireNonNull(templates);
     long mid = midPrice;
-    for (int index = 0; index < count; index++) {
-      long distanceQuantity = source[firstOffset + 2 * index + 1];
-      int offset = index * StepBatch.WORDS_PER_STEP;
-      words[offset] = RequestTemplates.getLimitHeader(source[firstOffset + 2 * index]);
-      words[offset + StepBatch.TARGET_ORDER_ID_WORD] = 0;
-      words[offset + StepBatch.PRICE_QUANTITY_WORD] =
-          (distanceQuantity & -1L << 32) | clampPositive(mid + (int) distanceQuantity);
+    long offset = 0;
+    for (long next = firstOffset, end = next + 2L * count; next != end; next += 2) {
+      long distanceQuantity = getLong(source, next + 1);
+      putLong(words, offset, RequestTemplates.getLimitHeader(getLong(source, next)));
+      putLong(words, offset + StepBatch.TARGET_ORDER_ID_WORD, 0);
+      putLong(
+          words,
+          offset + StepBatch.PRICE_QUANTITY_WORD,
+          (distanceQuantity & -1L << 32) | clampPositive(mid + (int) distanceQuantity));
+      offset += StepBatch.WORDS_PER_STEP;
     }
   }
 
   private void assignNextIds(long[] words, int firstOffset, int count) {
-    long[] source = templates;
-    long[] ids = lastIds;
-    for (int index = 0; index < count; index++) {
-      int firmIndex = RequestTemplates.getFirmIndex(source[firstOffset + 2 * index]);
-      words[index * StepBatch.WORDS_PER_STEP + StepBatch.CLIENT_ORDER_ID_WORD] = ++ids[firmIndex];
+    long[] source = requireNonNull(templates);
+    long[] ids = requireNonNull(lastIds);
+    long offset = StepBatch.CLIENT_ORDER_ID_WORD;
+    for (long next = firstOffset, end = next + 2L * count; next != end; next += 2) {
+      int firmIndex = RequestTemplates.getFirmIndex(getLong(source, next));
+      long id = getLong(ids, firmIndex) + 1;
+      putLong(ids, firmIndex, id);
+      putLong(words, offset, id);
+      offset += StepBatch.WORDS_PER_STEP;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.novara.client.recovery;
 
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+
 import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.Response;
@@ -12,6 +14,7 @@ import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.runtime.MappedFile;
 import java.lang.invoke.VarHandle;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.agrona.UnsafeApi;
 
@@ -498,15 +501,17 @@ public final class ClientState implements SavedRequests {
   public void saveRequests(long firstSequence, long nowNanos, long[] words, int count) {
     long baseAddress = requestsAddress;
     long indexMask = requestCapacity - 1L;
-    for (int index = 0; index < count; index++) {
-      int offset = index * StepBatch.WORDS_PER_STEP;
+    Objects.checkFromIndexSize(0, count * StepBatch.WORDS_PER_STEP, words.length);
+    long offset = 0;
+    for (long sequence = firstSequence, end = sequence + count; sequence != end; sequence++) {
       writeRequest(
-          baseAddress + ((firstSequence + index) & indexMask) * REQUEST_BYTES,
+          baseAddress + (sequence & indexMask) * REQUEST_BYTES,
           nowNanos,
-          packCheckedHeader(words[offset], firstSequence + index, nowNanos),
-          words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
-          words[offset + StepBatch.TARGET_ORDER_ID_WORD],
-          words[offset + StepBatch.PRICE_QUANTITY_WORD]);
+          packCheckedHeader(getLong(words, offset), sequence, nowNanos),
+          getLong(words, offset + StepBatch.CLIENT_ORDER_ID_WORD),
+          getLong(words, offset + StepBatch.TARGET_ORDER_ID_WORD),
+          getLong(words, offset + StepBatch.PRICE_QUANTITY_WORD));
+      offset += StepBatch.WORDS_PER_STEP;
     }
   }
 

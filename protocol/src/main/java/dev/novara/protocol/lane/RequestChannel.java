@@ -7,13 +7,22 @@ import static dev.novara.protocol.lane.LaneLayout.STEP_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 
+import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
+import static java.util.Objects.requireNonNull;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.concurrent.NanoClock;
 
-/** Sends one lane's requests, and delivers their first responses in sequence order. */
+/**
+ * Sends one lane's requests, and delivers their first responses in sequence order. The loops over
+ * requests use only locals, because each ordered access makes the compiler load the fields again.
+ * Their unchecked indexes are masked by the arrays' length.
+ */
 public final class RequestChannel {
   /** Refusal of {@link #stage}: every slot holds a request whose response is undelivered. */
   public static final long RING_FULL = -1;
@@ -54,7 +63,7 @@ public final class RequestChannel {
 
   // Private copies, because reading a slot in flight would take its line from the sequencer.
   private final long[] timestamps;
-  private final byte[] seats;
+  private final long[] slotAddresses;
 
   /** By index, the offset of the slot in its ring. */
   private final int[] slotOffsets;
@@ -96,13 +105,14 @@ public final class RequestChannel {
     boundNanos = settings.boundNanos();
     stampShift = TailWord.getStampShift(boundNanos);
     timestamps = new long[settings.ringCapacity()];
-    seats = new byte[settings.ringCapacity()];
+    slotAddresses = new long[settings.ringCapacity()];
     slotOffsets = new int[settings.ringCapacity()];
     Arrays.setAll(slotOffsets, index -> LaneLayout.getSlotOffset(settings, index));
     for (int seat = 0; seat < ringAddresses.length; seat++) {
       ringAddresses[seat] =
           laneAddress + LaneLayout.getRingOffset(settings, seat < settings.seatCount() ? seat : 0);
     }
+    Arrays.setAll(slotAddresses, index -> ringAddresses[0] + slotOffsets[index]);
     tailAddress = laneAddress + LaneLayout.getTailOffset(laneIndex);
     tailWord = memory.getLongAcquire(tailAddress);
     publishedTailWord = tailWord;
@@ -134,7 +144,7 @@ public final class RequestChannel {
     }
     int index = (int) sequence & indexMask;
     timestamps[index] = nowNanos;
-    seats[index] = (byte) decision.getSeat();
+    slotAddresses[index] = ringAddresses[decision.getSeat()] + slotOffsets[index];
     LaneLayout.writeRequest(
         memory,
         getSlotAddress(sequence),
@@ -157,8 +167,9 @@ public final class RequestChannel {
     int count = (int) Math.min(maxCount, countFreeSlots(nowNanos));
     if (count > 0) {
       // Separate loops, because the variables of a single one exceed the registers.
+      Objects.checkFromIndexSize(0, count * StepBatch.WORDS_PER_STEP, words.length);
+      assignSlots(nowNanos, words, count);
       writeSlots(nowNanos, words, count);
-      saveTimestamps(nowNanos, count);
       tailWord = TailWord.advance(tailWord, count, nowNanos, stampShift);
       stagedEnd += count;
     }
@@ -200,9 +211,7 @@ public final class RequestChannel {
     for (int passCount = isCold ? 2 : 1; passCount > 0; passCount--) {
       VarHandle.fullFence();
       long nowNanos = Math.min(clock.nanoTime(), latestNanos);
-      for (long sequence = publishedEnd; sequence != stagedEnd; sequence++) {
-        replaceTimestamp(sequence, nowNanos);
-      }
+      replaceTimestamps(nowNanos);
       tailWord = TailWord.replaceStamps(tailWord, count, nowNanos, stampShift);
       lastPublishNanos = nowNanos;
       boolean isLast = passCount == 1;
@@ -249,8 +258,7 @@ public final class RequestChannel {
 
   /** Returns the slot of a staged or undelivered request. */
   public long getSlotAddress(long sequence) {
-    int index = (int) sequence & indexMask;
-    return ringAddresses[seats[index]] + slotOffsets[index];
+    return slotAddresses[(int) sequence & indexMask];
   }
 
   /**
@@ -314,18 +322,24 @@ public final class RequestChannel {
     return control.isClosed(nowNanos) || !hasResponder(nowNanos) ? CLOSED_INTERVAL : freeCount;
   }
 
-  private void replaceTimestamp(long sequence, long nowNanos) {
-    int index = (int) sequence & indexMask;
-    long slot = getSlotAddress(sequence);
-    long checksum = memory.getLong(slot + LaneLayout.CHECKSUM_OFFSET);
-    // A round that has stalled since the last lap can have stored its step here.
-    if (checksum < 0) {
-      memory.putLong(
-          slot + LaneLayout.CHECKSUM_OFFSET,
-          SlotChecksum.replaceTimestamp(checksum, timestamps[index], nowNanos));
+  /** Gives the staged requests the timestamp {@code nowNanos}. */
+  private void replaceTimestamps(long nowNanos) {
+    SharedMemory slots = requireNonNull(memory);
+    long[] addresses = requireNonNull(slotAddresses);
+    long[] times = requireNonNull(timestamps);
+    long mask = indexMask;
+    for (long sequence = publishedEnd, end = stagedEnd; sequence != end; sequence++) {
+      long slot = getLong(addresses, sequence & mask);
+      long checksum = slots.getLong(slot + LaneLayout.CHECKSUM_OFFSET);
+      // A round that has stalled since the last lap can have stored its step here.
+      if (checksum < 0) {
+        slots.putLong(
+            slot + LaneLayout.CHECKSUM_OFFSET,
+            SlotChecksum.replaceTimestamp(checksum, getLong(times, sequence & mask), nowNanos));
+      }
+      putLong(times, sequence & mask, nowNanos);
+      slots.putLongRelease(slot + TIMESTAMP_OFFSET, nowNanos);
     }
-    timestamps[index] = nowNanos;
-    memory.putLongRelease(slot + TIMESTAMP_OFFSET, nowNanos);
   }
 
   /** Takes the lines of the next free slots now, so that no miss delays their publication. */
@@ -339,36 +353,40 @@ public final class RequestChannel {
     }
   }
 
-  private void writeSlots(long nowNanos, long[] words, int count) {
-    // Locals, because each release store would make the compiler load the fields again.
-    SharedMemory slots = memory;
+  /** Stores what this channel keeps of the next {@code count} requests. */
+  private void assignSlots(long nowNanos, long[] words, int count) {
+    long[] addresses = requireNonNull(slotAddresses);
+    long[] times = requireNonNull(timestamps);
+    int[] offsets = requireNonNull(slotOffsets);
     long ringAddress = ringAddresses[decision.getSeat()];
-    int[] offsets = slotOffsets;
+    long mask = indexMask;
     long flags = cancelFlags;
-    long sequence = stagedEnd;
-    for (int offset = 0, end = count * StepBatch.WORDS_PER_STEP;
-        offset < end;
-        offset += StepBatch.WORDS_PER_STEP, sequence++) {
-      LaneLayout.writeRequest(
-          slots,
-          ringAddress + offsets[(int) sequence & (offsets.length - 1)],
-          LaneLayout.packHeader(words[offset], 0, sequence),
-          nowNanos,
-          words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
-          words[offset + StepBatch.TARGET_ORDER_ID_WORD],
-          words[offset + StepBatch.PRICE_QUANTITY_WORD]);
-      flags = LaneLayout.replaceCancelFlag(flags, sequence, StepBatch.unpackType(words[offset]));
+    long offset = 0;
+    for (long sequence = stagedEnd, end = sequence + count; sequence != end; sequence++) {
+      putLong(addresses, sequence & mask, ringAddress + getInt(offsets, sequence & mask));
+      putLong(times, sequence & mask, nowNanos);
+      int type = StepBatch.unpackType(getLong(words, offset));
+      flags = LaneLayout.replaceCancelFlag(flags, sequence, type);
+      offset += StepBatch.WORDS_PER_STEP;
     }
     cancelFlags = flags;
   }
 
-  private void saveTimestamps(long nowNanos, int count) {
-    long[] slotTimestamps = timestamps;
-    byte[] slotSeats = seats;
-    byte seat = (byte) decision.getSeat();
-    for (int position = (int) stagedEnd, end = position + count; position != end; position++) {
-      slotTimestamps[position & (slotTimestamps.length - 1)] = nowNanos;
-      slotSeats[position & (slotSeats.length - 1)] = seat;
+  private void writeSlots(long nowNanos, long[] words, int count) {
+    SharedMemory slots = requireNonNull(memory);
+    long[] addresses = requireNonNull(slotAddresses);
+    long mask = indexMask;
+    long offset = 0;
+    for (long sequence = stagedEnd, end = sequence + count; sequence != end; sequence++) {
+      LaneLayout.writeRequest(
+          slots,
+          getLong(addresses, sequence & mask),
+          LaneLayout.packHeader(getLong(words, offset), 0, sequence),
+          nowNanos,
+          getLong(words, offset + StepBatch.CLIENT_ORDER_ID_WORD),
+          getLong(words, offset + StepBatch.TARGET_ORDER_ID_WORD),
+          getLong(words, offset + StepBatch.PRICE_QUANTITY_WORD));
+      offset += StepBatch.WORDS_PER_STEP;
     }
   }
 
@@ -384,12 +402,15 @@ public final class RequestChannel {
   /** Loads the slots of the requests that the last round probably swept. */
   private void prefetchSlots() {
     long sweepNanos = Math.max(control.readSweepNanos(), decision.getCutoffNanos());
+    SharedMemory slots = requireNonNull(memory);
+    long[] addresses = requireNonNull(slotAddresses);
+    long[] times = requireNonNull(timestamps);
+    long mask = indexMask;
+    long end = publishedEnd;
     long sum = 0;
     long sequence = deliveredEnd;
-    for (;
-        sequence < publishedEnd && timestamps[(int) sequence & indexMask] <= sweepNanos;
-        sequence++) {
-      sum += memory.getLong(getSlotAddress(sequence) + RESPONSE_OFFSET);
+    for (; sequence != end && getLong(times, sequence & mask) <= sweepNanos; sequence++) {
+      sum += slots.getLong(getLong(addresses, sequence & mask) + RESPONSE_OFFSET);
     }
     hintedEnd = sequence;
     prefetchSink = sum;
@@ -466,20 +487,18 @@ public final class RequestChannel {
 
   /** Returns the first sequence from {@code sequence} on that may be undecided or have a result. */
   private long skipBusyRequests(long sequence, long maxEnd) {
-    SharedMemory slots = memory;
-    long[] slotTimestamps = timestamps;
-    byte[] slotSeats = seats;
-    byte seat = slotSeats[(int) sequence & indexMask];
-    long ringAddress = ringAddresses[seat];
+    SharedMemory slots = requireNonNull(memory);
+    long[] addresses = requireNonNull(slotAddresses);
+    long[] times = requireNonNull(timestamps);
+    long mask = indexMask;
     long cutoffNanos = decision.getCutoffNanos();
     long knownEnd = decidedEnd;
     for (; sequence < maxEnd; sequence++) {
-      int index = (int) sequence & (slotTimestamps.length - 1);
-      long slot = ringAddress + slotOffsets[index];
-      if ((slotTimestamps[index] > cutoffNanos && sequence >= knownEnd)
-          || slotSeats[index] != seat
+      long slot = getLong(addresses, sequence & mask);
+      long timestamp = getLong(times, sequence & mask);
+      if ((timestamp > cutoffNanos && sequence >= knownEnd)
           || slots.getLongAcquire(slot + RESPONSE_OFFSET) != LaneLayout.packNoResponse(sequence)
-          || !SlotChecker.isIntact(slots, slot, slotTimestamps[index])) {
+          || !SlotChecker.isIntact(slots, slot, timestamp)) {
         break;
       }
     }
@@ -496,7 +515,7 @@ public final class RequestChannel {
       if (LaneLayout.getTag(memory.getLong(slot + HEADER_OFFSET)) == (sequence & TAG_MASK)
           && timestamp > timestamps[index]) {
         timestamps[index] = timestamp;
-        seats[index] = (byte) seat;
+        slotAddresses[index] = slot;
       }
     }
   }

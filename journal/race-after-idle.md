@@ -1,0 +1,63 @@
+# A race after a quiet spell
+
+## Problem
+
+`race.toml` sends 80 requests in 20 µs, every 50 ms. That is 4M/s, and a steady 5M/s gets 5-7% BUSY on the same host, but the race got 39-58%. Release 0.5.0 got 38%.
+[Dry runs](idle-caches.md) were meant to prevent that.
+
+All figures are from a shared 32-vCPU AMD EPYC virtual machine, while builds loaded 12 of its CPUs.
+
+## Whose share
+
+A throwaway build logged the clock reads of every round, and the timestamp and result of every request. Each BUSY was then assigned to the decision that passed it.
+
+| Cause, in percent of the requests of a whole run | Before | After |
+|---|---|---|
+| A lost round, and the guard's decisions after it | 26.9 | 10.8 |
+| The sequencer was between two rounds for too long | 2.6 | 0.9 |
+| The planner moved the cutoff past its own sweep | 3.9 | 1.8 |
+| The planner left staged requests out | 3.9 | 0.1 |
+| Stamped before the sweep, but not yet visible | 0.3 | 0.0 |
+| All, with the refusals | 39.3 | 13.6 |
+
+**The client's share is the fifth row.** Its timestamp precedes the publication by 50 ns in the median and 500 ns at the 99th percentile, because `offer` stamps last.
+The generator does not compress the race, but stretches it: with 5 threads for 49 lanes, a cold lane takes 1-3 µs for an offer and as long for a poll, and a tenth of the requests
+were over 68 µs late. So the variants below ran in the comparison rig, whose 14 threads keep the schedule. That is the harder test.
+
+The rounds showed two kinds of miss:
+
+- **Data.** A batch of 7 steps took 2-3 µs instead of 0.4. A line that is not used for a millisecond comes from memory on this host, and a cancel needs its target's index entry, record and links.
+- **Code.** The time from the first round's commit to the next sweep was 3-4 µs instead of 0.3. A dry run is rolled back, so it never executes the commit, the queue's publication, the counters or the planner's update.
+
+## Options
+
+Variants took turns of 12 ms in one process, each with a race at its end. There were 150 races for each, so the noise is about 2 points. Compare only within a column.
+
+| Change, cumulative | BUSY, run 1 | Run 2 |
+|---|---|---|
+| Before | 49% | |
+| [The planner's reserve, and a guard that leaves the newest requests open](spare-capacity.md) | 43% | |
+| Dry runs with takers that remove orders, and with prices that improve the best one | 39% | |
+| Dry runs that also name older targets | 36% | |
+| A batch and its commit on a scratch book | 36% | |
+| Loading the nursery's index, its newest 2,048 records and their links, 16 lines of each in an idle cycle | 28% | 23% |
+| A whole round of a scratch engine instead of the scratch book, with 1-6 requests | | 11% |
+| With 1-10 requests | | 9% |
+| The scratch engine without loading the nursery | | 24% |
+
+So code and data are each necessary. These did not help:
+
+| Variant | Result |
+|---|---|
+| Loading the whole nursery, which is 640 KB with its links | 27% against 28%, and it does not fit a cache of 512 KB |
+| Loading 48 lines instead of 16 | 19% against 19% |
+| A dry run every 3, 12 or 20 µs instead of 6 | 31% against 36% before the scratch engine, and no gain with the loads; 16% against 11%; 39% against 36% |
+| Feeding the dry runs' times to the planner | 11% against 11-12% |
+| A reserve of 900 ns instead of 1,200 | 14% against 11% |
+
+A scratch engine had been [removed once](idle-caches.md), because a dry run seemed to reach the same code. Making the dry run execute every statement with a count of 0 was the alternative. It would still
+miss the book's commit, and each later change of the round could break it unnoticed. The scratch engine only needs `serveLanes` not to be inlined, so that both engines share its machine code.
+
+## What is left
+
+The aim of 5% is missed. The first rounds are still slower than warm ones, because makers, old targets and the price levels' last orders come from memory. About 1.5 points are host freezes.
