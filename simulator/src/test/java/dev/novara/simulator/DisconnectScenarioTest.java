@@ -388,6 +388,11 @@ class DisconnectScenarioTest {
         .isGreaterThan(cluster.finalLog.getStep(cancelStep).result().epoch());
   }
 
+  private boolean isInFinalLog(long orderId) {
+    return LongStream.rangeClosed(1, cluster.finalLog.getLastStep())
+        .anyMatch(step -> cluster.finalLog.getStep(step).input().clientOrderId() == orderId);
+  }
+
   private int getStepType(long step) {
     return StepBatch.unpackType(cluster.finalLog.getStep(step).input().header());
   }
@@ -438,7 +443,9 @@ class DisconnectScenarioTest {
             assertThat(countOrders()).as("orders at the crash after %s", actions).isZero();
             client.discardScriptedRequests();
           }
-          expectedCount = isEnabled ? 0 : expectedCount + 2;
+          // The last order is sent only once, so it can end as BUSY.
+          int lastOrderCount = isInFinalLog(lastOrderId) ? 1 : 0;
+          expectedCount = isEnabled ? 0 : expectedCount + 1 + lastOrderCount;
         }
         case LOSE_CLIENT_HOST -> {
           leadIndex = client.getHost() == cluster.laneHosts.getFirst().getHost() ? 1 : 0;

@@ -20,7 +20,8 @@ final class IdleFlow {
   /** A target's id is less than this below that of the firm's newest order. */
   private static final int TARGET_RANGE = 8;
 
-  private static final int MAX_QUANTITY = 512;
+  /** A taker of this quantity cannot become a long order. */
+  private static final int MAX_QUANTITY = 8;
 
   private static final int[] TYPES = {
     OrderType.LIMIT, OrderType.CANCEL, OrderType.LIMIT, OrderType.REPLACE, OrderType.IOC,
