@@ -199,7 +199,8 @@ public final class OrderFlow {
     long[] source = requireNonNull(templates);
     long mask = 0;
     for (long offset = firstOffset + 2L * count - 2; offset >= firstOffset; offset -= 2) {
-      mask = 2 * mask + RequestTemplates.getRewriteBit(getLong(source, offset), drawShift, threshold);
+      mask =
+          2 * mask + RequestTemplates.getRewriteBit(getLong(source, offset), drawShift, threshold);
     }
     return mask;
   }

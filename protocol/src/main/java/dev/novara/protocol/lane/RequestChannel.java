@@ -6,11 +6,11 @@ import static dev.novara.protocol.lane.LaneLayout.RESPONSE_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.STEP_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
-
 import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 import static java.util.Objects.requireNonNull;
+
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import java.lang.invoke.VarHandle;

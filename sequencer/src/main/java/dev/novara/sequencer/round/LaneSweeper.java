@@ -57,7 +57,6 @@ final class LaneSweeper {
 
   private final OpenLanes open = new OpenLanes();
   private boolean usesVectors;
-  private long floodingLanes;
   private long zeroedLanes;
   private int rotation;
   private int limitedCount;
@@ -108,11 +107,6 @@ final class LaneSweeper {
     return tables;
   }
 
-  /** Gives {@code lanes} only what the other lanes leave of a round. */
-  void setFloodingLanes(long lanes) {
-    floodingLanes = lanes;
-  }
-
   /** Ignores every request that is enqueued now. */
   void skipToTails() {
     readTails();
@@ -146,6 +140,19 @@ final class LaneSweeper {
           copy + CANCEL_FLAGS_OFFSET, shared.getLong(tailAddress + CANCEL_FLAGS_OFFSET));
     }
     shared.acquireFence();
+  }
+
+  /** Returns whether a tail of {@code lanes} has moved since its last sweep. */
+  boolean hasNewRequests(long lanes) {
+    SharedMemory shared = requireNonNull(memory);
+    long address = base;
+    long differences = 0;
+    for (; lanes != 0; lanes &= lanes - 1) {
+      int lane = Long.numberOfTrailingZeros(lanes);
+      differences |=
+          shared.getLong(getWord(address, TAIL_ADDRESSES, lane)) ^ getWord(address, CURSORS, lane);
+    }
+    return differences != 0;
   }
 
   /**
@@ -332,30 +339,18 @@ final class LaneSweeper {
 
   /** Lists {@code maxCount} requests. What a lane leaves of its equal share goes to the others. */
   private int listShares(int maxCount, int firstLane) {
-    long limitedLanes;
+    long limitedLanes = open.lanes;
     int share = 0;
     int freeCount = maxCount;
-    long openFloodingLanes = open.lanes & floodingLanes;
-    int otherCount = open.requestCount;
-    for (long lanes = openFloodingLanes; lanes != 0; lanes &= lanes - 1) {
-      otherCount -= getOpenCount(Long.numberOfTrailingZeros(lanes));
+    // Usually every light lane fits, and then only the few heavy ones need a pass.
+    int lightCount = open.requestCount;
+    for (long lanes = open.heavyLanes; lanes != 0; lanes &= lanes - 1) {
+      lightCount -= getOpenCount(Long.numberOfTrailingZeros(lanes)) - MAX_LIGHT_COUNT;
     }
-    if (otherCount <= maxCount) {
-      limitedLanes = openFloodingLanes;
-      freeCount -= otherCount;
-    } else {
-      open.lanes &= ~floodingLanes;
-      limitedLanes = open.lanes;
-      // Usually every light lane fits, and then only the few heavy ones need a pass.
-      int lightCount = otherCount;
-      for (long lanes = open.lanes & open.heavyLanes; lanes != 0; lanes &= lanes - 1) {
-        lightCount -= getOpenCount(Long.numberOfTrailingZeros(lanes)) - MAX_LIGHT_COUNT;
-      }
-      if (lightCount <= maxCount) {
-        limitedLanes &= open.heavyLanes;
-        share = MAX_LIGHT_COUNT;
-        freeCount -= lightCount;
-      }
+    if (lightCount <= maxCount) {
+      limitedLanes = open.heavyLanes;
+      share = MAX_LIGHT_COUNT;
+      freeCount -= lightCount;
     }
     for (int increase; (increase = freeCount / Long.bitCount(limitedLanes)) > 0; ) {
       for (long lanes = limitedLanes; lanes != 0; lanes &= lanes - 1) {

@@ -114,7 +114,7 @@ public final class RoundCounters {
   /**
    * Publishes the counters of one lane. After the last it publishes the totals, and returns true.
    */
-  boolean publishNext(LaneSweeper sweeper, RoundBuffer buffer, FloodDetector detector) {
+  boolean publishNext(LaneSweeper sweeper, RoundBuffer buffer, QuietLaneDetector detector) {
     int lane = nextIndex++;
     if (lane < laneRequestCounters.length) {
       long receivedCount = sweeper.updateReceivedCount(lane);

@@ -46,7 +46,7 @@ public final class RoundEngine implements Agent {
   private final RoundCounters counters;
   private final CacheWarmer warmer;
   private final RoundPlanner planner;
-  private final FloodDetector floodDetector;
+  private final QuietLaneDetector detector;
   private final RoundTiming timing;
   private final int boundNanos;
   private final int maxRoundSteps;
@@ -101,7 +101,7 @@ public final class RoundEngine implements Agent {
     seatWriter = new SeatWriter(control, seat, decision, clock);
     sweeper = new LaneSweeper(control, laneAddresses, seat);
     planner = new RoundPlanner(timing);
-    floodDetector = new FloodDetector(laneAddresses.length);
+    detector = new QuietLaneDetector(laneAddresses.length);
     firmGate = new FirmGate(book.getControls(), sweeper.getTables(), boundNanos);
     buffer = new RoundBuffer(control.getMemory(), book.getRecords(), firmGate);
     warmer = new CacheWarmer(book, sweeper, firmGate);
@@ -212,10 +212,15 @@ public final class RoundEngine implements Agent {
       runVenueRound(stepWords, startNanos);
       return 1;
     }
-    sweeper.readTails();
     long ageNanos = startNanos - decision.getCutoffNanos();
     long periodNanos = startNanos - previousSweepNanos;
-    previousSweepNanos = startNanos;
+    boolean isQuietRound = planner.isQuietRound();
+    if (isQuietRound) {
+      sweeper.readTails(detector.getQuietLanes());
+    } else {
+      sweeper.readTails();
+      previousSweepNanos = startNanos;
+    }
     boolean hasRequests =
         sweeper.findOpenLanes(
             decision.getCutoffNanos(), planner.getOpenFraction(ageNanos, periodNanos));
@@ -229,17 +234,18 @@ public final class RoundEngine implements Agent {
       warmer.warmCaches(startNanos);
     }
 
-    if (periodNanos < boundNanos) {
+    if (isQuietRound) {
+      planner.endQuietRound();
+    } else if (periodNanos < boundNanos) {
       planner.recordDemand(
           hasRequests ? sweeper.getDemand(MAX_LANE_DEMAND) : 0, Math.min(periodNanos, ageNanos));
     }
     if (startNanos >= nextCounterNanos) {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
       sweeper.setUsesVectors(isWarmingVectors || VectorSwitch.isOn());
-      if (counters.publishNext(sweeper, buffer, floodDetector)) {
-        long lanes = floodDetector.findFloodingLanes(startNanos, planner.getLosslessRate());
-        sweeper.setFloodingLanes(lanes);
-        planner.setLossless(lanes != 0);
+      if (counters.publishNext(sweeper, buffer, detector)) {
+        detector.endInterval(book.getLastStep());
+        planner.setFlood(detector.isFlood());
       }
     }
     return hasRequests ? 1 : 0;
@@ -273,8 +279,12 @@ public final class RoundEngine implements Agent {
     } else {
       seatWriter.setHints(startNanos, shedCount == 0 ? SheddingCause.NONE : cause.getHint());
     }
-    boolean isWon =
-        commit(planner.chooseCutoff(startNanos, endNanos), endNanos, isDryRun ? 0 : stepCount);
+    boolean isQuietRound = planner.isQuietRound();
+    long newCutoffNanos = planner.chooseCutoff(startNanos, endNanos);
+    if (newCutoffNanos > startNanos && sweeper.hasNewRequests(detector.getQuietLanes())) {
+      newCutoffNanos = planner.planQuietRound(startNanos, endNanos);
+    }
+    boolean isWon = commit(newCutoffNanos, endNanos, isDryRun ? 0 : stepCount);
 
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
@@ -283,6 +293,10 @@ public final class RoundEngine implements Agent {
     if (!isDryRun) {
       counters.recordRound(isWon, stepCount);
       counters.addBusy(cause, shedCount);
+    }
+    if (isQuietRound) {
+      planner.recordQuietRound(decision.getCommitNanos() - startNanos);
+    } else if (!isDryRun) {
       planner.recordCosts(
           loadedNanos - startNanos, decision.getCommitNanos() - loadedNanos, stepCount, isWon);
       respondedNanos = endNanos;

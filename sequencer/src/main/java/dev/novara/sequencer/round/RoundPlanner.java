@@ -7,6 +7,9 @@ import dev.novara.book.OrderBook;
  * stepNanos} for each step and for {@link #FIXED_STEP_COUNT} more until its commit. The
  * <i>window</i> is the age of the cutoff at a sweep for which the open requests just fit.
  *
+ * <p>A <i>quiet round</i> follows one whose cutoff would shed a request of a quiet lane by time. It
+ * sweeps only those lanes, and is so short that the round before it can leave their requests open.
+ *
  * <p>A sample can at most double an average's input, and a round always applies a few requests, so
  * neither a stall nor a wrong estimate can close admission.
  */
@@ -19,7 +22,11 @@ final class RoundPlanner {
 
   private static final int MIN_STEP_CAPACITY = 4;
 
-  private static final int MIN_LOSSLESS_CAPACITY = 12;
+  /** A flood's limit on a round's length leaves at least this many steps. */
+  private static final int MIN_FLOOD_CAPACITY = 12;
+
+  /** A quiet round plans to commit this much before the commit age. */
+  private static final int QUIET_RESERVE_NANOS = 400;
 
   /** Reading this many requests costs little more than reading one, and the clock then decides. */
   private static final int MIN_LIST_CAPACITY = 8;
@@ -72,7 +79,11 @@ final class RoundPlanner {
 
   private long windowNanos;
   private int roundCount;
-  private boolean isLossless;
+  private boolean isFlood;
+  private boolean isQuietRound;
+
+  /** The time from a quiet round's start to its commit. */
+  private float quietNanos = 700;
 
   RoundPlanner(RoundTiming timing) {
     visibilityNanos = timing.visibilityNanos();
@@ -86,23 +97,26 @@ final class RoundPlanner {
   }
 
   long getWindowNanos() {
-    return windowNanos;
+    return isQuietRound ? getQuietWindowNanos() : windowNanos;
   }
 
-  /** A lossless round is so short that the next still has time for every request that it missed. */
-  void setLossless(boolean isEnabled) {
-    isLossless = isEnabled;
+  /** In a flood, a round ends so early that the quiet round after it sheds nothing by time. */
+  void setFlood(boolean isEnabled) {
+    isFlood = isEnabled;
   }
 
-  /** Returns the steps that lossless rounds apply in a nanosecond. */
-  float getLosslessRate() {
-    int capacity = getLosslessCapacity();
-    return capacity / (predictRoundNanos(capacity) + finishNanos);
+  /** Returns whether the present round, or between two rounds the next, is a quiet round. */
+  boolean isQuietRound() {
+    return isQuietRound;
+  }
+
+  void endQuietRound() {
+    isQuietRound = false;
   }
 
   /** Returns whether a cutoff of {@code ageNanos} should be moved before a round starts. */
   boolean isStalled(long ageNanos) {
-    return ageNanos > windowNanos + stallMarginNanos;
+    return ageNanos > getWindowNanos() + (isQuietRound ? QUIET_RESERVE_NANOS : stallMarginNanos);
   }
 
   /**
@@ -119,14 +133,17 @@ final class RoundPlanner {
   /** Returns how many requests to read at a cutoff of {@code ageNanos}. Some will have expired. */
   int getListCapacity(long ageNanos) {
     int capacity = getStepCapacity(ageNanos + (long) loadNanos);
-    return Math.max(MIN_LIST_CAPACITY, isLossless ? capacity : capacity * 5 / 4);
+    return Math.max(MIN_LIST_CAPACITY, capacity * 5 / 4);
   }
 
   /** Returns how many loaded requests can be committed in time at a cutoff of {@code ageNanos}. */
   int getStepCapacity(long ageNanos) {
     int count = (int) ((commitAgeNanos - marginNanos - ageNanos) * stepsPerNano - FIXED_STEP_COUNT);
-    if (isLossless) {
-      count = Math.min(count, getLosslessCapacity());
+    if (isQuietRound) {
+      // The fixed cost and the margin are those of long rounds.
+      count = (int) ((commitAgeNanos - ageNanos) * stepsPerNano);
+    } else if (isFlood) {
+      count = Math.min(count, getFloodCapacity());
     }
     return Math.clamp(count, MIN_STEP_CAPACITY, 2 * OrderBook.MAX_STEPS_PER_ROUND);
   }
@@ -134,10 +151,6 @@ final class RoundPlanner {
   /** Returns the time from the arrival of a round's slots to its commit. */
   long predictApplyNanos(int stepCount) {
     return (long) ((FIXED_STEP_COUNT + stepCount) * stepNanos);
-  }
-
-  private long predictRoundNanos(int stepCount) {
-    return (long) loadNanos + predictApplyNanos(stepCount);
   }
 
   /**
@@ -149,7 +162,21 @@ final class RoundPlanner {
     long requiredNanos = respondedNanos + (long) finishNanos - windowNanos;
     long preferredNanos =
         Math.min(requiredNanos + VISIBILITY_RESERVE_NANOS, sweepNanos - MIN_VISIBILITY_NANOS);
-    return Math.max(Math.max(losslessNanos, preferredNanos), requiredNanos);
+    long cutoffNanos = Math.max(Math.max(losslessNanos, preferredNanos), requiredNanos);
+    return isQuietRound ? Math.min(cutoffNanos, sweepNanos - MIN_VISIBILITY_NANOS) : cutoffNanos;
+  }
+
+  /** Makes the next round a quiet round, and returns the cutoff of the present one. */
+  long planQuietRound(long sweepNanos, long respondedNanos) {
+    isQuietRound = true;
+    return Math.max(
+        sweepNanos - MIN_VISIBILITY_NANOS,
+        respondedNanos + (long) finishNanos - getQuietWindowNanos());
+  }
+
+  /** Records a quiet round's time from its start to its commit. */
+  void recordQuietRound(long sampleNanos) {
+    quietNanos = smoothCost(quietNanos, sampleNanos + 1f, 1f / 32);
   }
 
   /** Records a round's time from its start to the arrival of its slots, and then to its commit. */
@@ -185,18 +212,17 @@ final class RoundPlanner {
     float utilization = openCount * stepNanos / openNanos;
     int reserveNanos = Math.max(minReserveNanos, (int) (MAX_RESERVE_NANOS * (1 - utilization)));
     float spareNanos = commitAgeNanos - reserveNanos - loadNanos - FIXED_STEP_COUNT * stepNanos;
-    long maxAgeNanos =
-        isLossless
-            ? commitAgeNanos - predictRoundNanos(MIN_LOSSLESS_CAPACITY)
-            : (long) (spareNanos / (1 + utilization));
-    windowNanos = Math.max(minWindowNanos, maxAgeNanos);
+    windowNanos = Math.max(minWindowNanos, (long) (spareNanos / (1 + utilization)));
     stepsPerNano = 1 / stepNanos;
   }
 
-  private int getLosslessCapacity() {
-    float roundNanos = (commitAgeNanos - minReserveNanos - visibilityNanos - finishNanos) / 2;
-    int count = (int) ((roundNanos - loadNanos) * stepsPerNano - FIXED_STEP_COUNT);
-    return Math.clamp(count, MIN_LOSSLESS_CAPACITY, OrderBook.MAX_STEPS_PER_ROUND);
+  private long getQuietWindowNanos() {
+    return Math.max(minWindowNanos, commitAgeNanos - QUIET_RESERVE_NANOS - (long) quietNanos);
+  }
+
+  private int getFloodCapacity() {
+    float applyNanos = getQuietWindowNanos() - MIN_VISIBILITY_NANOS - finishNanos - loadNanos;
+    return Math.max(MIN_FLOOD_CAPACITY, (int) (applyNanos * stepsPerNano - FIXED_STEP_COUNT));
   }
 
   private static float smoothCost(float average, float sample, float weight) {
