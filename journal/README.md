@@ -24,6 +24,8 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Lane format 3 and its round](lane-format-3.md)
 - [Who pays for an overload](flood-fairness.md)
 - [The first request after an idle spell](idle-caches.md)
+- [A race after a quiet spell](race-after-idle.md)
+- [BUSY with spare capacity](spare-capacity.md)
 - [Which CPU runs the round](cpu-exchange.md)
 - [Host freezes](freeze-forecast.md)
 - [A firm's share of the sequencer's time](firm-time-share.md)

@@ -27,11 +27,57 @@ about 1.5 µs, so few steps are left.
 In the open, 40 of 49 lanes are above an equal share. Protecting the other 9 costs everyone a third of the goodput, still misses 10%, and at 10M/s raises BUSY from 17% to 25%. So an overload on many lanes is still shed by time, and
 **the aim is not met for the open.**
 
-A flood is different: a few lanes cause the overload, and the third that short rounds cost is theirs alone. Every 10 ms, `FloodDetector` compares the lanes' counts with what short rounds can apply. A lane floods if it sends more than half of that,
-all lanes together send over 1.5 times that, and the other lanes send something, but at most half. The rounds are then short, and the flooding lanes get what the others leave. It is the third row with another threshold. The decision word and the clients do not
+A flood is different: a few lanes cause the overload, and the third that short rounds cost is theirs alone. Every 10 ms, `LaneClassifier` compares the lanes' counts with the applied steps. A lane floods if it sends more than a quarter of those,
+all lanes together send over 1.25 times as many, and the other lanes send something, but at most half. The rounds are then short, and the flooding lanes get what the others leave. It is the third row with another threshold. The decision word and the clients do not
 change, so no new model was needed.
 
-In `FloodTest`, one lane sends 50M/s on a manual clock beside seven lanes of 300,000/s. They had BUSY responses before, and have none now. A flood has not been measured on real CPUs. One that is shorter than the 10 ms is not detected; there only the limit of
+In `FloodTest`, one lane sends 50M/s on a manual clock beside seven lanes of 300,000/s. They had BUSY responses before, and have none now. A flood that is shorter than the 10 ms is not detected; there only the limit of
 8 requests on each lane's part of the demand keeps the window open.
 
 Within a lane that is above its share, cancels among the newest 64 requests are kept first, and the order never changes. Shedding by time does not look at the type, so in the open a cancel fares little better than an order.
+
+## Quiet rounds
+
+Call the deadline D, a round's time from its sweep to its commit L, and the time between two sweeps P. A request needs v to become visible. Then a lane is served for the fraction **(D - v - L) / P** of the time,
+whatever the format. A second cutoff cannot change that, because a request that just misses a sweep waits for the next round in any case. Only a smaller L or P helps.
+
+Short rounds pay the fixed cost twice in each D. But that cost is not the same for all rounds. A round of 7 requests on 9 lanes took 1.0 µs to its commit and 0.4 µs after it, and a full one 2.6 and 0.9 µs.
+So rounds can alternate: a long one for all lanes, and a *quiet round* that sweeps only the quiet lanes. The long round keeps its cutoff before its own sweep, and the heavy lanes' window is the quiet round's duration.
+Neither the decision word nor a client changes, since any cutoff is safe. So no new model was needed.
+
+Variants took turns of 8-40 ms in one engine, at 40M/s offered. Equal variants differ by 1-2% in goodput. The ratios are to the first row in the same run, which applied 9.2-11.1M/s.
+
+| Design, for the 9-11 lanes under about 300,000/s | Goodput ratio | Their BUSY |
+|---|---|---|
+| Shedding by time | 1 | 61-67% |
+| The same, with those lanes first in each round | 0.97 | 64% |
+| Rounds halfway to lossless, those lanes first | 0.69 | 27% |
+| Lossless rounds, those lanes first | 0.56 | 8% |
+| Quiet rounds with a reserve of 100 ns | 0.76 | 27-36% |
+| With a reserve of 400-700 ns | 0.80 | 22-26% |
+| With that, and a quiet round's cutoff 300 ns after its own sweep | 0.86 | 24% |
+
+Quiet rounds halve the price of short rounds, but 14-20% of everybody's goodput still buys only 24%. It would also give a lane at 290,000/s about twice the steps of one at 310,000/s. **So those lanes are still shed by time.**
+`LaneClassifier.STEPS_PER_QUIET_REQUEST` would have to be 4 instead of 100 to include them.
+
+The cost is proportional to the quiet requests, if a round first checks whether any quiet tail has moved. An unchanged tail is in the cache, so the check is free. That protects the lane that matters most, a firm that sends little and has to cancel:
+
+| 12 lanes of about 3,000/s beside the open | Goodput | Their BUSY |
+|---|---|---|
+| Shedding by time | 10.5M/s | 60% |
+| Quiet rounds | 9.9-10.1M/s | 12-13% |
+
+Lost rounds and freezes cause about half of those 12%.
+
+I expected quiet rounds to replace the flood's short rounds too. They lost there, because the short rounds of a flood read few changed tails, and so have a small fixed cost themselves. Two lanes flood with about 15M/s each:
+
+| Design | Others at 2M/s: goodput, their BUSY | Others at 5M/s |
+|---|---|---|
+| Shedding by time | 9.2M/s, 33% | 8.6M/s, 47% |
+| Quiet rounds for all other lanes, after a shortened long round | 6.1M/s, 6% | 5.4M/s, 19% |
+| Short rounds | 7.6M/s, 6% | 6.6M/s, 10% |
+| With a reserve of 400 ns (kept) | 7.6M/s, 5% | 6.7M/s, 8% |
+| With that, but equal shares instead of the flooding lanes last | 7.2M/s, 5% | 6.7M/s, 9% |
+| With that, and quiet rounds after any that sheds by time | 7.5M/s, 5% | 6.5M/s, 14% |
+
+The second row is the commit "Give quiet lanes a round of their own, also in a flood". The first flood test compared the lanes with the planner's estimate for short rounds, and did not detect the flood beside 5M/s: 43% BUSY.

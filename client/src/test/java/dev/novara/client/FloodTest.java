@@ -60,6 +60,14 @@ final class FloodTest {
     assertThat(runLoad(8, 8, 8, 8, 8, 8, 8, 8)).isGreaterThan(floodStepCount * 11 / 10);
   }
 
+  @Test
+  void quietLaneLosesNoRequestInAnOverloadOfAllOthers() {
+    long stepCount = runLoad(Integer.MAX_VALUE, 14, 14, 14, 14, 14, 14, 14);
+
+    assertThat(runLoad(1511, 14, 14, 14, 14, 14, 14, 14)).isGreaterThan(stepCount * 95 / 100);
+    assertThat(clients.getFirst().answers).hasSizeGreaterThan(90).noneMatch(Answer::isBusy);
+  }
+
   /** Returns the steps of the last 3 ms of a load, whose responses the clients then have. */
   private long runLoad(int... laneIntervals) {
     intervals = laneIntervals;

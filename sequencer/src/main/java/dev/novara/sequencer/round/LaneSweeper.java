@@ -57,6 +57,7 @@ final class LaneSweeper {
 
   private final OpenLanes open = new OpenLanes();
   private boolean usesVectors;
+  private long floodingLanes;
   private long zeroedLanes;
   private int rotation;
   private int limitedCount;
@@ -105,6 +106,11 @@ final class LaneSweeper {
 
   RoundMemory getTables() {
     return tables;
+  }
+
+  /** Gives {@code lanes} only what the other lanes leave of a round. */
+  void setFloodingLanes(long lanes) {
+    floodingLanes = lanes;
   }
 
   /** Ignores every request that is enqueued now. */
@@ -339,18 +345,30 @@ final class LaneSweeper {
 
   /** Lists {@code maxCount} requests. What a lane leaves of its equal share goes to the others. */
   private int listShares(int maxCount, int firstLane) {
-    long limitedLanes = open.lanes;
+    long limitedLanes;
     int share = 0;
     int freeCount = maxCount;
-    // Usually every light lane fits, and then only the few heavy ones need a pass.
-    int lightCount = open.requestCount;
-    for (long lanes = open.heavyLanes; lanes != 0; lanes &= lanes - 1) {
-      lightCount -= getOpenCount(Long.numberOfTrailingZeros(lanes)) - MAX_LIGHT_COUNT;
+    long openFloodingLanes = open.lanes & floodingLanes;
+    int otherCount = open.requestCount;
+    for (long lanes = openFloodingLanes; lanes != 0; lanes &= lanes - 1) {
+      otherCount -= getOpenCount(Long.numberOfTrailingZeros(lanes));
     }
-    if (lightCount <= maxCount) {
-      limitedLanes = open.heavyLanes;
-      share = MAX_LIGHT_COUNT;
-      freeCount -= lightCount;
+    if (otherCount <= maxCount) {
+      limitedLanes = openFloodingLanes;
+      freeCount -= otherCount;
+    } else {
+      open.lanes &= ~floodingLanes;
+      limitedLanes = open.lanes;
+      // Usually every light lane fits, and then only the few heavy ones need a pass.
+      int lightCount = otherCount;
+      for (long lanes = open.lanes & open.heavyLanes; lanes != 0; lanes &= lanes - 1) {
+        lightCount -= getOpenCount(Long.numberOfTrailingZeros(lanes)) - MAX_LIGHT_COUNT;
+      }
+      if (lightCount <= maxCount) {
+        limitedLanes &= open.heavyLanes;
+        share = MAX_LIGHT_COUNT;
+        freeCount -= lightCount;
+      }
     }
     for (int increase; (increase = freeCount / Long.bitCount(limitedLanes)) > 0; ) {
       for (long lanes = limitedLanes; lanes != 0; lanes &= lanes - 1) {

@@ -114,12 +114,12 @@ public final class RoundCounters {
   /**
    * Publishes the counters of one lane. After the last it publishes the totals, and returns true.
    */
-  boolean publishNext(LaneSweeper sweeper, RoundBuffer buffer, QuietLaneDetector detector) {
+  boolean publishNext(LaneSweeper sweeper, RoundBuffer buffer, LaneClassifier classifier) {
     int lane = nextIndex++;
     if (lane < laneRequestCounters.length) {
       long receivedCount = sweeper.updateReceivedCount(lane);
       publishLane(lane, receivedCount, buffer.getAppliedCount(lane));
-      detector.recordLane(lane, receivedCount);
+      classifier.recordLane(lane, receivedCount);
     } else {
       nextIndex = 0;
       publishTotals();

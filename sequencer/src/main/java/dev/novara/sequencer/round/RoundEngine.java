@@ -46,7 +46,7 @@ public final class RoundEngine implements Agent {
   private final RoundCounters counters;
   private final CacheWarmer warmer;
   private final RoundPlanner planner;
-  private final QuietLaneDetector detector;
+  private final LaneClassifier classifier;
   private final RoundTiming timing;
   private final int boundNanos;
   private final int maxRoundSteps;
@@ -101,7 +101,7 @@ public final class RoundEngine implements Agent {
     seatWriter = new SeatWriter(control, seat, decision, clock);
     sweeper = new LaneSweeper(control, laneAddresses, seat);
     planner = new RoundPlanner(timing);
-    detector = new QuietLaneDetector(laneAddresses.length);
+    classifier = new LaneClassifier(laneAddresses.length);
     firmGate = new FirmGate(book.getControls(), sweeper.getTables(), boundNanos);
     buffer = new RoundBuffer(control.getMemory(), book.getRecords(), firmGate);
     warmer = new CacheWarmer(book, sweeper, firmGate);
@@ -216,7 +216,7 @@ public final class RoundEngine implements Agent {
     long periodNanos = startNanos - previousSweepNanos;
     boolean isQuietRound = planner.isQuietRound();
     if (isQuietRound) {
-      sweeper.readTails(detector.getQuietLanes());
+      sweeper.readTails(classifier.getQuietLanes());
     } else {
       sweeper.readTails();
       previousSweepNanos = startNanos;
@@ -243,9 +243,10 @@ public final class RoundEngine implements Agent {
     if (startNanos >= nextCounterNanos) {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
       sweeper.setUsesVectors(isWarmingVectors || VectorSwitch.isOn());
-      if (counters.publishNext(sweeper, buffer, detector)) {
-        detector.endInterval(book.getLastStep());
-        planner.setFlood(detector.isFlood());
+      if (counters.publishNext(sweeper, buffer, classifier)) {
+        classifier.endInterval(book.getLastStep());
+        sweeper.setFloodingLanes(classifier.getFloodingLanes());
+        planner.setLossless(classifier.getFloodingLanes() != 0);
       }
     }
     return hasRequests ? 1 : 0;
@@ -276,12 +277,12 @@ public final class RoundEngine implements Agent {
       book.rollback();
       book.commit();
       planner.updateWindow();
-    } else {
+    } else if (!planner.isQuietRound()) {
       seatWriter.setHints(startNanos, shedCount == 0 ? SheddingCause.NONE : cause.getHint());
     }
     boolean isQuietRound = planner.isQuietRound();
     long newCutoffNanos = planner.chooseCutoff(startNanos, endNanos);
-    if (newCutoffNanos > startNanos && sweeper.hasNewRequests(detector.getQuietLanes())) {
+    if (newCutoffNanos > startNanos && sweeper.hasNewRequests(classifier.getQuietLanes())) {
       newCutoffNanos = planner.planQuietRound(startNanos, endNanos);
     }
     boolean isWon = commit(newCutoffNanos, endNanos, isDryRun ? 0 : stepCount);

@@ -22,11 +22,13 @@ final class RoundPlanner {
 
   private static final int MIN_STEP_CAPACITY = 4;
 
-  /** A flood's limit on a round's length leaves at least this many steps. */
-  private static final int MIN_FLOOD_CAPACITY = 12;
+  private static final int MIN_LOSSLESS_CAPACITY = 12;
+
+  /** The shortest lossless round plans to commit this much before the commit age. */
+  private static final int LOSSLESS_RESERVE_NANOS = 400;
 
   /** A quiet round plans to commit this much before the commit age. */
-  private static final int QUIET_RESERVE_NANOS = 400;
+  private static final int QUIET_RESERVE_NANOS = 500;
 
   /** Reading this many requests costs little more than reading one, and the clock then decides. */
   private static final int MIN_LIST_CAPACITY = 8;
@@ -79,7 +81,7 @@ final class RoundPlanner {
 
   private long windowNanos;
   private int roundCount;
-  private boolean isFlood;
+  private boolean isLossless;
   private boolean isQuietRound;
 
   /** The time from a quiet round's start to its commit. */
@@ -100,9 +102,9 @@ final class RoundPlanner {
     return isQuietRound ? getQuietWindowNanos() : windowNanos;
   }
 
-  /** In a flood, a round ends so early that the quiet round after it sheds nothing by time. */
-  void setFlood(boolean isEnabled) {
-    isFlood = isEnabled;
+  /** A lossless round is so short that the next still has time for every request that it missed. */
+  void setLossless(boolean isEnabled) {
+    isLossless = isEnabled;
   }
 
   /** Returns whether the present round, or between two rounds the next, is a quiet round. */
@@ -133,7 +135,7 @@ final class RoundPlanner {
   /** Returns how many requests to read at a cutoff of {@code ageNanos}. Some will have expired. */
   int getListCapacity(long ageNanos) {
     int capacity = getStepCapacity(ageNanos + (long) loadNanos);
-    return Math.max(MIN_LIST_CAPACITY, capacity * 5 / 4);
+    return Math.max(MIN_LIST_CAPACITY, isLossless ? capacity : capacity * 5 / 4);
   }
 
   /** Returns how many loaded requests can be committed in time at a cutoff of {@code ageNanos}. */
@@ -142,8 +144,8 @@ final class RoundPlanner {
     if (isQuietRound) {
       // The fixed cost and the margin are those of long rounds.
       count = (int) ((commitAgeNanos - ageNanos) * stepsPerNano);
-    } else if (isFlood) {
-      count = Math.min(count, getFloodCapacity());
+    } else if (isLossless) {
+      count = Math.min(count, getLosslessCapacity());
     }
     return Math.clamp(count, MIN_STEP_CAPACITY, 2 * OrderBook.MAX_STEPS_PER_ROUND);
   }
@@ -212,7 +214,12 @@ final class RoundPlanner {
     float utilization = openCount * stepNanos / openNanos;
     int reserveNanos = Math.max(minReserveNanos, (int) (MAX_RESERVE_NANOS * (1 - utilization)));
     float spareNanos = commitAgeNanos - reserveNanos - loadNanos - FIXED_STEP_COUNT * stepNanos;
-    windowNanos = Math.max(minWindowNanos, (long) (spareNanos / (1 + utilization)));
+    float shortRoundNanos = loadNanos + predictApplyNanos(MIN_LOSSLESS_CAPACITY);
+    float maxAgeNanos =
+        isLossless
+            ? commitAgeNanos - LOSSLESS_RESERVE_NANOS - shortRoundNanos
+            : spareNanos / (1 + utilization);
+    windowNanos = Math.max(minWindowNanos, (long) maxAgeNanos);
     stepsPerNano = 1 / stepNanos;
   }
 
@@ -220,9 +227,10 @@ final class RoundPlanner {
     return Math.max(minWindowNanos, commitAgeNanos - QUIET_RESERVE_NANOS - (long) quietNanos);
   }
 
-  private int getFloodCapacity() {
-    float applyNanos = getQuietWindowNanos() - MIN_VISIBILITY_NANOS - finishNanos - loadNanos;
-    return Math.max(MIN_FLOOD_CAPACITY, (int) (applyNanos * stepsPerNano - FIXED_STEP_COUNT));
+  private int getLosslessCapacity() {
+    float roundNanos = (commitAgeNanos - minReserveNanos - visibilityNanos - finishNanos) / 2;
+    int count = (int) ((roundNanos - loadNanos) * stepsPerNano - FIXED_STEP_COUNT);
+    return Math.clamp(count, MIN_LOSSLESS_CAPACITY, OrderBook.MAX_STEPS_PER_ROUND);
   }
 
   private static float smoothCost(float average, float sample, float weight) {

@@ -1,0 +1,44 @@
+# BUSY with spare capacity
+
+## Problem
+
+The round applies about 10M/s, but whole runs got 20% BUSY at 5M/s, against 13% for release 0.5.0. The aims were 3% at 5M/s and 8% at 10M/s.
+
+## Causes
+
+**This BUSY is latency, not capacity.** A lane is served for the fraction [(D - v - L) / P](flood-fairness.md#quiet-rounds) of the time, and that is below 1 once two rounds exceed the deadline. At 5M/s, every 100 ns before the commit
+beyond that point costs about 8 points. So the figure depends on the host's state far more than goodput does. The same build got 6.7% on the development host, whose rounds of 7 steps took 1.2 µs.
+
+A throwaway build logged every round and every fifth request of a whole run, and each BUSY was assigned to the decision that passed it. These are percentages of the requests, with the changes below:
+
+| Cause | 1M/s | 5M/s | 10M/s | 33M/s |
+|---|---|---|---|---|
+| Refused by the freeze forecast, or without a responder | 0.7 | 0.4 | 0.5 | 0.5 |
+| A lost round, and the guard's decisions after it | 1.4 | 2.5 | 4.0 | 5.6 |
+| The round thread stopped between two rounds | 0.8 | 0.6 | 0.4 | 0.3 |
+| Two rounds were too long, so the cutoff passed the sweep | 0.0 | 0.9 | 8.3 | 33.8 |
+| The round had no time for all that it had swept | 0.1 | 0.3 | 2.4 | 19.9 |
+| Stamped before the sweep, but not yet visible | 0.0 | 0.1 | 1.0 | 5.8 |
+| Other, at 1M/s mostly two pauses of the finality admission | 3.2 | 0.1 | 0.2 | 0.1 |
+
+Host freezes take 1.3% of the time. The generator then sends what was due at once, so they cost about that share whatever the planner does.
+A lost round at 5M/s typically began with a cutoff of 2.5 µs, because the round before it was slow, and then took 2.2 µs for 13 steps. Half of them were under 400 ns too late.
+
+## Options
+
+Variants took turns of 8 ms in one engine. The noise is about 0.3 points at 5M/s, 0.7 at 10M/s, and 2% of the goodput at 40M/s, where no variant differed by more.
+
+| Change | BUSY at 5M/s | At 10M/s | Kept |
+|---|---|---|---|
+| A cutoff up to 100 ns before the sweep instead of 400, if the next round would have under 600 ns to spare | 4.4 to 3.9% | 14.1 to 13.1% | Yes |
+| A reserve of 1,200 ns instead of 900 | 3.9 to 3.4% | 13.1 to 13.3% | Yes |
+| A guard moves the cutoff to 2 µs before the present, not to the present | 4.0 to 3.9% | 14.1 to 13.1% | Yes |
+| A reserve of 650 ns | 3.9 to 4.5% | 13.1 to 15.4% | |
+| A fixed cost of 0 steps instead of 6 | 3.9 to 4.3% | 13.1 to 15.3% | |
+| A deadline 150 ns earlier, or 100 ns later | 4.0%; 4.0% | 13.1%; 12.8% | |
+| One loss in 16 or 64 rounds instead of 32; lists of 1 or 1.6 times the capacity | 3.9-4.1% | 13.2-14.0% | |
+
+I had expected the reserve to be too cautious, and it was too small: a lost round costs 4.5 µs of requests, and the batch's time has a long tail.
+The planner is now at a flat optimum. What is left at 10M/s needs shorter rounds.
+
+Moving the cutoff again after the sweep, to just before the oldest open request, was not built. It would gain one gap between arrivals, 100-200 ns, and cost a compare-and-set and a notification.
