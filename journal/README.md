@@ -101,6 +101,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Isolation: keys that can be revoked, and a feed that shows only effects](isolation.md). *Its grants are superseded by [grants in the log](lane-grants-in-the-log.md).*
 - [Isolation between firms on a spinning cluster](isolation-while-spinning.md)
 - [Lane grants are steps in the log](lane-grants-in-the-log.md)
+- [The member list: replacing servers and keys](member-list.md)
 - [Bug notes](bugs/README.md#keys-and-grants)
 
 ## Operations

@@ -16,6 +16,7 @@
     <!-- Bit (firm mod 64) of word (firm / 64) -->
     <type name="firmMask" primitiveType="int64" length="64"/>
     <type name="laneIntervals" primitiveType="uint16" length="64"/>
+    <type name="replicaIds" primitiveType="int64" length="5"/>
     <enum name="Flag" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
@@ -77,6 +78,9 @@
     <field name="fencingToken" id="20" type="int64"/>
     <field name="syncedFencingToken" id="21" type="int64"/>
     <field name="clockNanos" id="22" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ReplicaIds" id="40">
+    <field name="ids" id="1" type="replicaIds"/>
   </sbe:message>
   <sbe:message name="ElectionResponse" id="3">
     <field name="bootId" id="1" type="int64"/>
@@ -153,6 +157,7 @@
     <field name="stall" id="13" type="Stall"/>
     <field name="pin" id="14" type="int64"/>
     <field name="maxProtocolVersion" id="15" type="uint16"/>
+    <field name="membersVersion" id="16" type="int64"/>
   </sbe:message>
   <sbe:message name="ReportsEnd" id="7"/>
   <sbe:message name="ReportsRequest" id="16"/>

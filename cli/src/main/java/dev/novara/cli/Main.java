@@ -9,6 +9,7 @@ import dev.novara.cli.control.HaltCommand;
 import dev.novara.cli.control.ResumeCommand;
 import dev.novara.cli.control.SetLimitsCommand;
 import dev.novara.cli.doctor.DoctorCommand;
+import dev.novara.cli.members.MemberCommand;
 import dev.novara.cli.records.BackupCommand;
 import dev.novara.cli.records.CertificateCommand;
 import dev.novara.cli.records.ExportCommand;
@@ -79,6 +80,7 @@ public final class Main {
           GuardCommand.class,
           HandoverCommand.class,
           UpgradeCommand.class,
+          MemberCommand.class,
           HaltCommand.class,
           CloseCommand.class,
           ResumeCommand.class,

@@ -74,6 +74,8 @@ public final class ReplicaProcess implements AutoCloseable {
     NanoClock clock = SystemNanoClock.INSTANCE;
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     Credentials credentials = keys.loadCredentials(Principal.ofReplica(index));
+    credentials.setReplacementHandler(
+        cause -> AgentThreads.haltProcess(Thread.currentThread(), cause));
     var identity = new ReplicaIdentity(keys.getClusterId(), index, config.venue());
     Path path = config.replicas().get(index).directory();
     if (Files.notExists(path)) {

@@ -116,6 +116,9 @@ public final class SequencerProcess implements AutoCloseable {
     OrderBook book = resources.add(new OrderBook(config.venue()));
     Network network = resources.add(networkDecorator.apply(waitForNetwork(pendingNetwork)));
 
+    pendingCredentials
+        .join()
+        .setReplacementHandler(cause -> AgentThreads.haltProcess(Thread.currentThread(), cause));
     var node =
         new SequencerNode(
             settings,

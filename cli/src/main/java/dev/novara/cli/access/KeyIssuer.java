@@ -303,6 +303,22 @@ final class KeyIssuer {
           "%s does not exist; copy it from another host, or run 'novara key replace --lane %d'"
               .formatted(keys.getKeyPath(holder), holder.index()));
     }
+    issueKey(keyStep);
+  }
+
+  /** A key that derives from an outdated member list would not work at each replica. */
+  private void issueKey(long keyStep) {
+    long deadlineNanos = System.nanoTime() + control.getTimeout().toNanos();
+    while (keys.readMembers().getVersion() < access.credentials().getHighestServerVersion()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new NovaraException(
+            "the replicas have a newer member list than %s; copy the file members from another host, and repeat the command"
+                .formatted(config.keyDirectory()));
+      }
+      // Only a network that is polled exchanges lists.
+      findCurrentKeyStep();
+      LockSupport.parkNanos(POLL_NANOS);
+    }
     keys.updateKey(holder, keyStep);
   }
 
@@ -334,7 +350,7 @@ final class KeyIssuer {
   }
 
   private void writeKeyFile(long keyStep) {
-    keys.updateKey(holder, keyStep);
+    issueKey(keyStep);
     LaneGrant grant =
         holder.role() == Principal.Role.LANE
             ? LaneGrant.read(config.keyDirectory(), holder.index())

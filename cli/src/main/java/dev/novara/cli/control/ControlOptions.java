@@ -9,6 +9,7 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.ResultCode;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Mixin;
@@ -26,6 +27,10 @@ public final class ControlOptions {
 
   public ClusterConfig readConfig() {
     return configOption.readConfig();
+  }
+
+  public Path getConfigFile() {
+    return configOption.getFile();
   }
 
   public Duration getTimeout() {

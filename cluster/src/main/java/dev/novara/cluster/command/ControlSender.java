@@ -3,6 +3,7 @@ package dev.novara.cluster.command;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.codec.SequencerState;
 import dev.novara.consensus.messages.SequencerReport;
+import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.session.ClusterObserver;
 import dev.novara.consensus.session.ControlClient;
 import dev.novara.protocol.ClusterConfig;
@@ -68,7 +69,7 @@ public final class ControlSender implements AutoCloseable {
   /** Blocks until the start of a later epoch is final. */
   public Handover sendHandover() {
     int oldEpoch = waitForEpochAbove(0, "no sequencer is active");
-    client.requestHandover(oldEpoch, -1);
+    client.requestHandover(oldEpoch, Proposer.ANY_STANDBY);
     return new Handover(
         oldEpoch, waitForEpochAbove(oldEpoch, "no sequencer took over from epoch " + oldEpoch));
   }
@@ -90,8 +91,7 @@ public final class ControlSender implements AutoCloseable {
           isSent = true;
         }
       }
-      long resendNanos = System.nanoTime() + RESEND_NANOS;
-      pollUntil(() -> System.nanoTime() - resendNanos > 0);
+      waitBeforeResend();
     } while (System.nanoTime() - deadlineNanos < 0);
     throw new NovaraException(
         isSent
@@ -99,6 +99,21 @@ public final class ControlSender implements AutoCloseable {
                 .formatted(name, timeoutSeconds)
             : "%s was not ready to take over within %d s, so nothing has changed; see 'novara status'"
                 .formatted(name, timeoutSeconds));
+  }
+
+  /** Ends the pin of the active sequencer, without a handover. It gives up at the timeout. */
+  public void sendUnpin() {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    while (readReports().stream().anyMatch(SequencerReport::isPinned)
+        && System.nanoTime() - deadlineNanos < 0) {
+      client.requestHandover(waitForEpochAbove(0, "no sequencer is active"), Proposer.UNPIN);
+      waitBeforeResend();
+    }
+  }
+
+  private void waitBeforeResend() {
+    long resendNanos = System.nanoTime() + RESEND_NANOS;
+    pollUntil(() -> System.nanoTime() - resendNanos > 0);
   }
 
   /** Returns the report of each sequencer process that a replica has heard recently. */

@@ -22,6 +22,7 @@ import dev.novara.consensus.codec.JoinEncoder;
 import dev.novara.consensus.codec.MessageHeaderEncoder;
 import dev.novara.consensus.codec.PollReportEncoder;
 import dev.novara.consensus.codec.RepairRequestEncoder;
+import dev.novara.consensus.codec.ReplicaIdsEncoder;
 import dev.novara.consensus.codec.ReplicaStatusEncoder;
 import dev.novara.consensus.codec.ReportEncoder;
 import dev.novara.consensus.codec.ReportsEndEncoder;
@@ -58,6 +59,7 @@ public final class MessageWriter {
   private final JoinEncoder join = new JoinEncoder();
   private final AppendEncoder append = new AppendEncoder();
   private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+  private final ReplicaIdsEncoder replicaIds = new ReplicaIdsEncoder();
   private final ResignEncoder resign = new ResignEncoder();
   private final ExitReportEncoder exitReport = new ExitReportEncoder();
   private final FetchRequestEncoder fetchRequest = new FetchRequestEncoder();
@@ -152,6 +154,13 @@ public final class MessageWriter {
 
   public HeartbeatEncoder beginHeartbeat() {
     return begin(heartbeat);
+  }
+
+  public void writeReplicaIds(List<Long> ids) {
+    begin(replicaIds);
+    for (int index = 0; index < ids.size(); index++) {
+      replicaIds.ids(index, ids.get(index));
+    }
   }
 
   public ResignEncoder beginResign() {

@@ -27,6 +27,7 @@ public final class SequencerReport {
   private long networkLaneMask;
   private int priority;
   private int syncedCount;
+  private long membersVersion;
   private int maxProtocolVersion = ProtocolVersions.SUPPORTED.max();
 
   /** The newest pin that the sequencer itself knows. */
@@ -63,6 +64,7 @@ public final class SequencerReport {
     setLanes(report.clientLaneMask(), report.senderLaneMask(), report.stall());
     priority = report.priority();
     pin = report.pin();
+    membersVersion = report.membersVersion();
     maxProtocolVersion = report.maxProtocolVersion();
     return true;
   }
@@ -84,6 +86,7 @@ public final class SequencerReport {
         .state(state)
         .stall(stall)
         .pin(pin)
+        .membersVersion(membersVersion)
         .maxProtocolVersion(maxProtocolVersion);
   }
 
@@ -174,6 +177,14 @@ public final class SequencerReport {
 
   void setPin(long pin) {
     this.pin = pin;
+  }
+
+  public long getMembersVersion() {
+    return membersVersion;
+  }
+
+  public void setMembersVersion(long version) {
+    membersVersion = version;
   }
 
   public int getMaxProtocolVersion() {

@@ -51,6 +51,12 @@ public final class Proposer implements QuorumBarrier {
     STOPPING
   }
 
+  /** In place of a handover's target. */
+  public static final int ANY_STANDBY = -1;
+
+  /** In place of a handover's target: the lead stays. */
+  public static final int UNPIN = -2;
+
   private final ConsensusSettings settings;
   private final ReplicaSession[] sessions;
   private final StepPipeline pipeline;
@@ -147,15 +153,18 @@ public final class Proposer implements QuorumBarrier {
     isHandingOver = role != Role.STANDBY;
   }
 
-  /** Pins the lead to the sequencer {@code targetIndex}, or with -1 hands over and ends a pin. */
+  /**
+   * Pins the lead to the sequencer {@code targetIndex}. {@link #ANY_STANDBY} and {@link #UNPIN} end
+   * a pin.
+   */
   public void onHandoverRequest(int targetIndex) {
-    if (role == Role.STANDBY || targetIndex < -1 || targetIndex >= settings.sequencerCount()) {
+    if (role == Role.STANDBY || targetIndex >= settings.sequencerCount()) {
       return;
     }
-    reports.pinSequencer(targetIndex, epoch);
-    if (targetIndex < 0) {
+    reports.pinSequencer(Math.max(targetIndex, ANY_STANDBY), epoch);
+    if (targetIndex == ANY_STANDBY) {
       requestHandover();
-    } else {
+    } else if (targetIndex != UNPIN) {
       placement.onPinRequested();
     }
   }

@@ -10,6 +10,7 @@ import dev.novara.consensus.codec.FetchResponseDecoder;
 import dev.novara.consensus.codec.HandoverRequestDecoder;
 import dev.novara.consensus.codec.HistoryUpdateDecoder;
 import dev.novara.consensus.codec.PollReportDecoder;
+import dev.novara.consensus.codec.ReplicaIdsDecoder;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
@@ -34,12 +35,15 @@ public final class ProposerEndpoint implements Network.Handler {
   private final EventLog eventLog;
   private final ReplicaSession[] sessions = new ReplicaSession[Limits.REPLICA_COUNT];
   private final BackOffTimer[] errorTimers = new BackOffTimer[Limits.REPLICA_COUNT];
+  private final ReplacementFilter replacementFilter = new ReplacementFilter(sessions);
+  private final Network network;
   private final Proposer proposer;
   private final QuorumClock quorumClock;
   private final MessageReader reader = new MessageReader();
 
   private final ElectionResponseDecoder electionResponse = new ElectionResponseDecoder();
   private final ConfirmResponseDecoder confirmResponse = new ConfirmResponseDecoder();
+  private final ReplicaIdsDecoder replicaIds = new ReplicaIdsDecoder();
   private final VoteDecoder vote = new VoteDecoder();
   private final HandoverRequestDecoder handoverRequest = new HandoverRequestDecoder();
   private final ControlRequestDecoder controlRequest = new ControlRequestDecoder();
@@ -57,6 +61,7 @@ public final class ProposerEndpoint implements Network.Handler {
       StepPipeline pipeline,
       EventLog eventLog) {
     this.clock = clock;
+    this.network = network;
     this.eventLog = eventLog;
     quorumClock = new QuorumClock(eventLog);
     long nowNanos = clock.nanoTime();
@@ -108,6 +113,7 @@ public final class ProposerEndpoint implements Network.Handler {
   /** Acts on the received messages and on the time. Call it after each poll of the network. */
   public int doWork(long nowNanos) {
     quorumClock.recordPoll(nowNanos);
+    proposer.getOwnReport().setMembersVersion(network.getMemberState().version());
     for (ReplicaSession session : sessions) {
       session.doWork(nowNanos);
     }
@@ -160,8 +166,14 @@ public final class ProposerEndpoint implements Network.Handler {
       case VoteDecoder.TEMPLATE_ID -> proposer.onVote(session, reader.readFields(vote), nowNanos);
       case ReplicaStatusDecoder.TEMPLATE_ID -> {
         session.onStatus(reader);
+        replacementFilter.closeOutdatedSessions(nowNanos);
         quorumClock.recordTime(session.getReplicaIndex(), session.getUtcMicros(), nowNanos);
         proposer.onStatus();
+      }
+      case ReplicaIdsDecoder.TEMPLATE_ID -> {
+        replacementFilter.onReplicaIds(
+            session.getReplicaIndex(), connection, reader.readFields(replicaIds));
+        replacementFilter.closeOutdatedSessions(nowNanos);
       }
       case ReportDecoder.TEMPLATE_ID -> proposer.getReports().onReport(reader, nowNanos);
       case PollReportDecoder.TEMPLATE_ID -> {

@@ -35,6 +35,7 @@ import dev.novara.consensus.messages.SequencerReport;
 import dev.novara.consensus.messages.SequencerReports;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.UnsupportedVersionException;
+import dev.novara.protocol.net.MemberState;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal.Role;
@@ -68,6 +69,7 @@ public final class VoterEndpoint implements Network.Handler {
 
   private final ConsensusSettings settings;
   private final NanoClock clock;
+  private final Network network;
   private final EventLog eventLog;
   private final FetchHandler fetchHandler;
   private final VoterStorage storage;
@@ -95,6 +97,8 @@ public final class VoterEndpoint implements Network.Handler {
   private final ControlRequestDecoder controlRequest = new ControlRequestDecoder();
   private final ControlResponseDecoder controlResponse = new ControlResponseDecoder();
 
+  private MemberState sentMemberState = MemberState.INITIAL;
+
   /** Listens on the replica's address. {@code bootId} differs from that of each earlier start. */
   public VoterEndpoint(
       ConsensusSettings settings,
@@ -109,6 +113,7 @@ public final class VoterEndpoint implements Network.Handler {
       EventLog eventLog) {
     this.settings = settings;
     this.clock = clock;
+    this.network = network;
     this.storage = storage;
     this.eventLog = eventLog;
     this.fetchHandler = fetchHandler;
@@ -132,6 +137,7 @@ public final class VoterEndpoint implements Network.Handler {
 
   /** Acts on the storage's progress and on the time. Call it after each poll of the network. */
   public void doWork() {
+    publishReplicaIds();
     long nowNanos = clock.nanoTime();
     voter.doWork(nowNanos);
     statusPublisher.doWork(nowNanos);
@@ -139,6 +145,26 @@ public final class VoterEndpoint implements Network.Handler {
       voter.sendGrant();
     }
     catchUp.doWork(nowNanos);
+  }
+
+  /**
+   * The operator starts a replica's successor once three others have its id. Each sequencer must
+   * therefore get that id before any later grant or vote of this replica.
+   */
+  @SuppressWarnings("ReferenceEquality") // The state is immutable, and this runs for each frame.
+  private void publishReplicaIds() {
+    MemberState state = network.getMemberState();
+    if (state != sentMemberState) {
+      sentMemberState = state;
+      sequencerLinks.keySet().forEach(this::sendReplicaIds);
+    }
+  }
+
+  private void sendReplicaIds(Connection sequencer) {
+    if (sentMemberState.version() > 0) {
+      writer.writeReplicaIds(sentMemberState.replicaIds());
+      writer.sendTo(sequencer);
+    }
   }
 
   /** Closes every connection, so that sequencers discard this replica's grants and votes. */
@@ -153,6 +179,8 @@ public final class VoterEndpoint implements Network.Handler {
   public void onConnected(Connection connection) {
     if (connection.getPeer().role() == Role.SEQUENCER) {
       closeAbandonedConnections(connection);
+      publishReplicaIds();
+      sendReplicaIds(connection);
       sequencerLinks.put(
           connection, new SequencerLink(clock.nanoTime(), settings.getProgressTimeoutNanos()));
     }
@@ -210,6 +238,7 @@ public final class VoterEndpoint implements Network.Handler {
     if (!connections.contains(connection)) {
       return;
     }
+    publishReplicaIds();
     try {
       int templateId = reader.wrap(buffer, offset, length);
       switch (connection.getPeer().role()) {

@@ -1,5 +1,6 @@
 package dev.novara.consensus.warmup;
 
+import dev.novara.protocol.net.MemberState;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import java.net.InetSocketAddress;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects the nodes of one thread through queues. */
 public final class MemoryNetwork implements Network {
   private final Principal self;
+  private MemberState memberState = MemberState.INITIAL;
   private final Map<InetSocketAddress, MemoryNetwork> listeners;
   private final BiPredicate<Principal, Principal> isLinkUp;
   private BiPredicate<Principal, Principal> isCongested = (_, _) -> false;
@@ -89,6 +91,15 @@ public final class MemoryNetwork implements Network {
   /** Makes the send queue from a sender to a receiver report that it is full. */
   void setCongestion(BiPredicate<Principal, Principal> predicate) {
     isCongested = predicate;
+  }
+
+  void setMemberState(MemberState state) {
+    memberState = state;
+  }
+
+  @Override
+  public MemberState getMemberState() {
+    return memberState;
   }
 
   @Override

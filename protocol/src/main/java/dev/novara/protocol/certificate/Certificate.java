@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /**
@@ -79,8 +80,10 @@ public record Certificate(StepStatement statement, List<Vote> votes) {
         throw new InvalidCertificateException("it has two votes of replica" + vote.replicaIndex);
       }
       signers.set(vote.replicaIndex);
-      byte[] key = keys.getVerificationKey(vote.replicaIndex);
-      if (!Ed25519.verify(vote.signature, 0, key, 0, message, 0, message.length)) {
+      Predicate<byte[]> isSigner =
+          key -> Ed25519.verify(vote.signature, 0, key, 0, message, 0, message.length);
+      if (!isSigner.test(keys.getVerificationKey(vote.replicaIndex))
+          && keys.listLaterVerificationKeys(vote.replicaIndex).stream().noneMatch(isSigner)) {
         throw new InvalidCertificateException(
             "the signature of replica" + vote.replicaIndex + " does not match its content");
       }

@@ -1,28 +1,43 @@
 package dev.novara.protocol.net;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.net.Principal.Role;
+import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Map;
+import java.util.function.Consumer;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
-/** One principal's identity and its pair key with each peer. Thread-safe. */
+/**
+ * One principal's identity and its pair key with each peer, which follow the member list.
+ * Thread-safe.
+ */
 public final class Credentials {
   private final Principal self;
   private final byte[] clusterId;
   private final long keyStep;
-  private final Map<Principal, byte[]> pairKeys;
+  private final KeyRing keyRing;
   private final SecureRandom random = new SecureRandom();
 
+  /** Creates credentials that never change. */
   Credentials(Principal self, byte[] clusterId, long keyStep, Map<Principal, byte[]> pairKeys) {
+    this(
+        self,
+        clusterId,
+        keyStep,
+        new KeyRing(self, null, null, new PeerKeys(MemberList.EMPTY, pairKeys, Map.of())));
+  }
+
+  Credentials(Principal self, byte[] clusterId, long keyStep, KeyRing keyRing) {
     this.self = self;
     this.clusterId = clusterId;
     this.keyStep = keyStep;
-    this.pairKeys = Map.copyOf(pairKeys);
+    this.keyRing = keyRing;
     // Seeds the generator and loads the algorithms now, outside the first handshake.
     byte[] scratchKey = createMac(clusterId).doFinal(generateNonce());
     new FrameCipher(scratchKey, scratchKey).computeNextTag(scratchKey);
@@ -34,7 +49,7 @@ public final class Credentials {
 
   /** Returns the credentials of the monitor that shares this sequencer's key. */
   public Credentials toMonitor() {
-    return new Credentials(new Principal(Role.MONITOR, self.index()), clusterId, keyStep, pairKeys);
+    return new Credentials(new Principal(Role.MONITOR, self.index()), clusterId, keyStep, keyRing);
   }
 
   byte[] getClusterId() {
@@ -46,24 +61,40 @@ public final class Credentials {
     return keyStep;
   }
 
-  /**
-   * Returns the pair key with {@code peer}, or null if there is none. A replica derives the key
-   * that the operator issued to a participant, so it needs no file that lists such keys.
-   */
-  byte @Nullable [] getPairKey(Principal peer, long peerKeyStep) {
-    if (peerKeyStep == 0 && peer.role() != Role.FIRM) {
-      return pairKeys.get(peer.role() == Role.MONITOR ? Principal.ofSequencer(peer.index()) : peer);
-    }
-    return self.role() == Role.REPLICA && peer.role().isParticipant()
-        ? deriveIssuedKey(Principal.OPERATOR, peer, peerKeyStep)
-        : null;
+  /** Returns the newest member list that the key directory or a peer has supplied. */
+  public MemberList getMembers() {
+    return keyRing.getPeerKeys().getMembers();
   }
 
-  /** The operator and a replica each pass the other as {@code peer}, and get the same key. */
-  byte @Nullable [] deriveIssuedKey(Principal peer, Principal holder, long holderKeyStep) {
-    byte[] pairKey = pairKeys.get(peer);
-    String label = "issued key of " + holder.getName() + " at step " + holderKeyStep;
-    return pairKey == null ? null : createMac(pairKey).doFinal(label.getBytes(US_ASCII));
+  /** Returns the highest version of the member list that a server has shown in a handshake. */
+  public long getHighestServerVersion() {
+    return keyRing.getHighestServerVersion();
+  }
+
+  /** Returns the current address if {@code address} is a former one, and else {@code address}. */
+  public InetSocketAddress findCurrentAddress(Principal server, InetSocketAddress address) {
+    return keyRing.getPeerKeys().findCurrentAddress(server, address);
+  }
+
+  /** Returns a replica's current Ed25519 private key. */
+  public byte[] getSigningKey() {
+    return requireNonNull(keyRing.getPrivateKey()).getSigningKey();
+  }
+
+  /**
+   * {@code handler} runs on another thread, once the operator has replaced or removed this server.
+   */
+  public void setReplacementHandler(Consumer<NovaraException> handler) {
+    keyRing.setReplacementHandler(handler);
+  }
+
+  KeyRing getKeyRing() {
+    return keyRing;
+  }
+
+  /** Returns the pair key with {@code peer}, or null if there is none. */
+  byte @Nullable [] getPairKey(Principal peer, long peerKeyStep) {
+    return keyRing.getPeerKeys().getPairKey(self, peer, peerKeyStep);
   }
 
   byte[] generateNonce() {

@@ -26,6 +26,11 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public MemberState getMemberState() {
+    return delegate.getMemberState();
+  }
+
+  @Override
   public void wakeUp() {
     delegate.wakeUp();
   }

@@ -22,6 +22,7 @@ final class FrameReader {
   private int start;
   private int end;
   private int frameLength;
+  private boolean hasNotice;
 
   FrameReader(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
@@ -51,10 +52,19 @@ final class FrameReader {
 
   /** Moves to the next complete frame, and returns false if there is none. */
   boolean nextFrame(FrameCipher cipher) throws ProtocolException {
+    while (end - start >= OVERHEAD_BYTES
+        && buffer.getInt(start, LITTLE_ENDIAN) == FrameWriter.NOTICE_LENGTH) {
+      verifyTag(cipher.computeNextTag(FrameWriter.NOTICE_DIGEST), start + PREFIX_BYTES);
+      hasNotice = true;
+      start += OVERHEAD_BYTES;
+    }
     if (end - start < PREFIX_BYTES) {
       return false;
     }
     int length = buffer.getInt(start, LITTLE_ENDIAN);
+    if (length == FrameWriter.NOTICE_LENGTH) {
+      return false;
+    }
     if (length < 0 || length > maxFrameBytes) {
       throw new ProtocolException(
           "frame length " + Integer.toUnsignedLong(length) + " exceeds " + maxFrameBytes);
@@ -66,6 +76,13 @@ final class FrameReader {
     frameLength = length;
     start += OVERHEAD_BYTES + length;
     return true;
+  }
+
+  /** Returns whether a notice has arrived since the last call. */
+  boolean pollNotice() {
+    boolean result = hasNotice;
+    hasNotice = false;
+    return result;
   }
 
   DirectBuffer getBuffer() {
@@ -83,6 +100,7 @@ final class FrameReader {
   void clear() {
     start = 0;
     end = 0;
+    hasNotice = false;
   }
 
   private void decryptPayload(FrameCipher cipher, int offset, int length) throws ProtocolException {
@@ -94,11 +112,14 @@ final class FrameReader {
       buffer.putBytes(offset + position, plaintext, 0, chunkLength);
     }
     sha256.writeDigest(digest, 0);
-    byte[] expectedTag = cipher.computeNextTag(digest);
+    verifyTag(cipher.computeNextTag(digest), offset + length);
+  }
+
+  private void verifyTag(byte[] expectedTag, int offset) throws ProtocolException {
     // The comparison takes the same time wherever the tags differ.
     int difference = 0;
     for (int index = 0; index < FrameCipher.TAG_BYTES; index++) {
-      difference |= expectedTag[index] ^ buffer.getByte(offset + length + index);
+      difference |= expectedTag[index] ^ buffer.getByte(offset + index);
     }
     if (difference != 0) {
       throw new ProtocolException("a frame failed authentication: it was changed in transit");

@@ -13,6 +13,12 @@ final class FrameWriter {
   static final int PREFIX_BYTES = Integer.BYTES;
   static final int OVERHEAD_BYTES = PREFIX_BYTES + FrameCipher.TAG_BYTES;
 
+  /** The length of a notice, which says that the sender's member list has changed. */
+  static final int NOTICE_LENGTH = -1;
+
+  /** A notice has no payload, and its tag covers these zeros in place of a hash. */
+  static final byte[] NOTICE_DIGEST = new byte[Sha256.BYTES];
+
   private final ByteBuffer bytes;
   private final UnsafeBuffer buffer;
   private final byte[] prefixBytes = new byte[PREFIX_BYTES];
@@ -47,6 +53,17 @@ final class FrameWriter {
       appendBytes(cipher.transformChunk(payload.getBytes(), position, chunkLength), chunkLength);
     }
     appendBytes(cipher.computeNextTag(payload.getDigest()), FrameCipher.TAG_BYTES);
+    return true;
+  }
+
+  /** Returns false if the notice does not fit. */
+  boolean offerNotice(FrameCipher cipher) {
+    if (OVERHEAD_BYTES > capacity - queuedBytes) {
+      return false;
+    }
+    prefix.putInt(0, NOTICE_LENGTH, LITTLE_ENDIAN);
+    appendBytes(prefixBytes, PREFIX_BYTES);
+    appendBytes(cipher.computeNextTag(NOTICE_DIGEST), FrameCipher.TAG_BYTES);
     return true;
   }
 

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ final class Handshake {
   private static final byte CLIENT_LABEL = 2;
   private static final byte SERVER_FRAMES_LABEL = 3;
   private static final byte CLIENT_FRAMES_LABEL = 5;
-  private static final List<Role> ROLES_BY_CODE =
+  static final List<Role> ROLES_BY_CODE =
       List.of(
           Role.REPLICA,
           Role.SEQUENCER,
@@ -64,6 +65,7 @@ final class Handshake {
   private static final short WRONG_CLUSTER = 2;
   private static final short WRONG_SERVER = 3;
   private static final short UNKNOWN_CLIENT = 4;
+  private static final short MEMBER_EXCHANGE = 256;
 
   private enum State {
     AWAITING_PREAMBLE,
@@ -82,6 +84,9 @@ final class Handshake {
   private State state = State.AWAITING_PREAMBLE;
   private @Nullable Principal peer;
   private long peerKeyStep;
+  private PeerKeys keys;
+  private OptionalLong peerMembersVersion = OptionalLong.empty();
+  private boolean isExchangeRequested;
   private short version = VERSION;
   private ProtocolVersions peerVersions =
       new ProtocolVersions(ProtocolVersions.FIRST, ProtocolVersions.FIRST);
@@ -92,6 +97,7 @@ final class Handshake {
     this.acceptedRoles = acceptedRoles;
     this.peer = peer;
     isClient = peer != null;
+    keys = credentials.getKeyRing().getPeerKeys();
   }
 
   static Handshake startClient(Credentials credentials, Principal server) {
@@ -101,7 +107,7 @@ final class Handshake {
     putPrincipal(hello, server);
     hello.put(credentials.getClusterId()).put(credentials.generateNonce());
     handshake.putExtension(hello.putLong(credentials.getKeyStep()));
-    handshake.pairKey = credentials.getPairKey(server, 0);
+    handshake.pairKey = handshake.keys.getPairKey(credentials.getSelf(), server, 0);
     handshake.transcript.put(hello.array());
     handshake.output = hello.flip();
     return handshake;
@@ -109,6 +115,38 @@ final class Handshake {
 
   static Handshake startServer(Credentials credentials, Set<Role> acceptedRoles) {
     return new Handshake(credentials, acceptedRoles, null);
+  }
+
+  /** Returns the start of a {@link MemberExchange}. */
+  static byte[] createExchangeRequest(Credentials credentials) {
+    byte[] clusterId = credentials.getClusterId();
+    return allocateBuffer(PREAMBLE_BYTES + clusterId.length)
+        .putInt(MAGIC)
+        .putShort(VERSION)
+        .putShort(MEMBER_EXCHANGE)
+        .put(clusterId)
+        .array();
+  }
+
+  /** Returns whether the handshake has failed because the client wants a {@link MemberExchange}. */
+  boolean isExchangeRequested() {
+    return isExchangeRequested;
+  }
+
+  /** Returns the version that the peer has claimed, even if it then failed authentication. */
+  OptionalLong getPeerMembersVersion() {
+    return peerMembersVersion;
+  }
+
+  /** Returns whether the key of either end is another one in {@code newKeys}. */
+  boolean isRevokedBy(PeerKeys newKeys) {
+    return peer != null
+        && (newKeys.hasChanged(peer, keys) || newKeys.hasChanged(credentials.getSelf(), keys));
+  }
+
+  /** Returns the version of the member list that this end has announced. */
+  long getMembersVersion() {
+    return keys.getMembers().getVersion();
   }
 
   /** Returns the buffer for received bytes. Its limit never passes the end of the handshake. */
@@ -157,12 +195,16 @@ final class Handshake {
       case AWAITING_PREAMBLE -> receivePreamble();
       case AWAITING_HELLO -> receiveHello();
       case AWAITING_CHALLENGE -> {
+        readExtension(PREAMBLE_BYTES + NONCE_BYTES);
         if (pairKey == null) {
-          throw new ProtocolException("there is no public key for " + getPeer().getName());
+          throw new ProtocolException(
+              keys.hasOwnKey()
+                  ? "there is no public key for " + getPeer().getName()
+                  : "the key of " + credentials.getSelf().getName() + " is revoked");
         }
         transcript.put(input.array(), 0, CHALLENGE_BYTES - TAG_BYTES);
         verifyTag(CHALLENGE_BYTES - TAG_BYTES, SERVER_LABEL);
-        readExtension(PREAMBLE_BYTES + NONCE_BYTES);
+        credentials.getKeyRing().onServerAuthenticated(peerMembersVersion.orElseThrow());
         output = ByteBuffer.wrap(computeTag(CLIENT_LABEL));
         state = State.COMPLETE;
       }
@@ -205,6 +247,10 @@ final class Handshake {
           "the peer uses transport version " + peerVersion + ", but this release uses " + VERSION);
     }
     if (input.getShort(6) != ACCEPTED) {
+      isExchangeRequested = !isClient && input.getShort(6) == MEMBER_EXCHANGE;
+      if (input.getShort(6) == UNKNOWN_CLIENT) {
+        peerMembersVersion = OptionalLong.of(MemberGossip.UNKNOWN_VERSION);
+      }
       throw new ProtocolException(describeStatus(input.getShort(6)));
     }
     input.limit(isClient ? CHALLENGE_BYTES : HELLO_BYTES - (hasExtensions() ? 0 : EXTENSION_BYTES));
@@ -214,7 +260,8 @@ final class Handshake {
   private void receiveHello() throws ProtocolException {
     peer = getPrincipal(PREAMBLE_BYTES);
     peerKeyStep = input.getLong(KEY_STEP_OFFSET);
-    pairKey = peer == null ? null : credentials.getPairKey(peer, peerKeyStep);
+    keys = credentials.getKeyRing().getPeerKeys();
+    pairKey = peer == null ? null : keys.getPairKey(credentials.getSelf(), peer, peerKeyStep);
     short status = checkHello();
     if (status != ACCEPTED) {
       prepareRefusal(status);
@@ -255,11 +302,12 @@ final class Handshake {
   private void putExtension(ByteBuffer buffer) {
     buffer.putShort((short) ProtocolVersions.SUPPORTED.min());
     buffer.putShort((short) ProtocolVersions.SUPPORTED.max());
-    buffer.putInt(0).putLong(0);
+    buffer.putInt(0).putLong(getMembersVersion());
   }
 
   private void readExtension(int offset) {
     peerVersions = new ProtocolVersions(input.getChar(offset), input.getChar(offset + Short.BYTES));
+    peerMembersVersion = OptionalLong.of(input.getLong(offset + Long.BYTES));
   }
 
   private void prepareRefusal(short status) {

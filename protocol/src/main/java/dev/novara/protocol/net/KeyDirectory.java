@@ -1,5 +1,8 @@
 package dev.novara.protocol.net;
 
+import static dev.novara.protocol.net.PublicKeys.AGREEMENT;
+import static dev.novara.protocol.net.PublicKeys.KEY_BYTES;
+import static dev.novara.protocol.net.PublicKeys.SIGNING;
 import static java.util.Objects.requireNonNull;
 
 import dev.novara.protocol.EpochHistory;
@@ -26,30 +29,28 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /**
  * The keys of one cluster. {@code public.keys} holds the cluster id, an X25519 key per principal
  * and an Ed25519 key per replica. {@code NAME.key} holds the private keys of one principal. A host
  * needs only the first file and its own key file. The key of a firm, and the replacement of a
- * lane's key, is instead issued by the operator, and consists of a pair key with each replica.
+ * lane's key, is instead issued by the operator, and consists of a pair key with each replica. The
+ * file {@code members} holds the later changes of the servers' keys.
  */
 public final class KeyDirectory {
   public static final String PUBLIC_FILE_NAME = "public.keys";
 
   private static final String PUBLIC_PERMISSIONS = "rw-r--r--";
-  private static final String PRIVATE_PERMISSIONS = "rw-------";
+  static final String PRIVATE_PERMISSIONS = "rw-------";
 
   /** Not {@code .lock}, which older releases left readable, and so lockable, by any user. */
   private static final String LOCK_FILE_NAME = ".public.lock";
 
-  private static final int KEY_BYTES = 32;
   private static final int CLUSTER_ID_BYTES = 16;
   private static final String CLUSTER_ID = "cluster_id";
   private static final String CONFIRMED_INCARNATION = "confirmed_incarnation";
   private static final String KEY_STEP = ".key_step";
-  private static final String AGREEMENT = ".x25519";
-  private static final String SIGNING = ".ed25519";
+  private static final String OPERATOR_SIGNING = Principal.OPERATOR.getName() + SIGNING;
 
   private final Path directory;
   private final KeyFile publicFile;
@@ -100,7 +101,7 @@ public final class KeyDirectory {
         file -> {
           for (int index = 0; index < gatewayCount; index++) {
             Principal gateway = Principal.ofGateway(index);
-            if (!file.hasValue(gateway.getName() + AGREEMENT)) {
+            if (new PublicKeys(file, readMembers()).listAgreementKeys(gateway).isEmpty()) {
               try {
                 Files.deleteIfExists(getKeyPath(gateway));
                 createKeys(directory, gateway, file, new SecureRandom());
@@ -116,7 +117,9 @@ public final class KeyDirectory {
 
   /** Refuses a public file from before the cluster file had {@code gatewayCount} gateways. */
   public void checkHasGatewayKeys(int gatewayCount) {
-    if (!publicFile.hasValue(Principal.ofGateway(gatewayCount - 1).getName() + AGREEMENT)) {
+    if (getPublicKeys(readMembers())
+        .listAgreementKeys(Principal.ofGateway(gatewayCount - 1))
+        .isEmpty()) {
       throw new NovaraException(
           "%s has no key of gateway%d: run 'novara key add-gateways' once, and copy that file to every host"
               .formatted(directory.resolve(PUBLIC_FILE_NAME), gatewayCount - 1));
@@ -138,6 +141,75 @@ public final class KeyDirectory {
     return publicFile.getValue(Principal.ofReplica(replicaIndex).getName() + SIGNING, KEY_BYTES);
   }
 
+  /**
+   * Returns the keys that a replica has had since that of {@link #getVerificationKey}, also retired
+   * ones.
+   */
+  public List<byte[]> listLaterVerificationKeys(int replicaIndex) {
+    return readMembers().getEntry(Principal.ofReplica(replicaIndex)).keys().stream()
+        .map(MemberEntry.Key::verificationKey)
+        .toList();
+  }
+
+  /** Reads the {@code members} file, which running processes replace. */
+  public MemberList readMembers() {
+    return MemberFile.readList(directory);
+  }
+
+  PublicKeys getPublicKeys(MemberList members) {
+    return new PublicKeys(publicFile, members);
+  }
+
+  /** Adds the key that verifies member lists to a public file of release 0.5.0 or earlier. */
+  void addOperatorVerificationKey() {
+    if (!publicFile.hasValue(OPERATOR_SIGNING)) {
+      MemberList members = readMembers();
+      PrivateKeyFile operator = readPrivateKey(Principal.OPERATOR);
+      checkIsCurrent(Principal.OPERATOR, operator, members);
+      byte[] key =
+          members.getVersion() == 0
+              ? MemberCodec.deriveVerificationKey(operator.getSigningKey())
+              : members.listOperatorKeys().getFirst();
+      updatePublicFile(file -> file.putValue(OPERATOR_SIGNING, key));
+    }
+  }
+
+  void checkIsSignedByOperator(MemberList members) {
+    Path path = directory.resolve(PUBLIC_FILE_NAME);
+    if (!publicFile.hasValue(OPERATOR_SIGNING)) {
+      throw new NovaraException(
+          "%s has no %s; copy that file from the host that runs 'novara member'"
+              .formatted(path, OPERATOR_SIGNING));
+    }
+    if (!Arrays.equals(
+        publicFile.getValue(OPERATOR_SIGNING, KEY_BYTES), members.listOperatorKeys().getFirst())) {
+      throw new NovaraException("its signer is not the operator of " + path);
+    }
+  }
+
+  PrivateKeyFile readPrivateKey(Principal holder) {
+    return readPrivateKey(holder, getKeyPath(holder));
+  }
+
+  PrivateKeyFile readPrivateKey(Principal holder, Path path) {
+    return new PrivateKeyFile(holder, KeyFile.read(path), clusterId);
+  }
+
+  void checkIsCurrent(Principal holder, PrivateKeyFile key, MemberList members) {
+    MemberEntry entry = members.getEntry(holder);
+    if (entry.version() == 0) {
+      checkMatch(
+          holder, key.getPublicKey(), publicFile.getValue(holder.getName() + AGREEMENT, KEY_BYTES));
+    } else if (entry.isRemoved()) {
+      throw new NovaraException(
+          "the operator has removed " + holder.getName() + " from the cluster");
+    } else if (!key.isCurrent(getPublicKeys(members))) {
+      throw new NovaraException(
+          "%s is revoked; copy the current one from the host that ran 'novara member', or repeat that command if it was interrupted"
+              .formatted(getKeyPath(holder)));
+    }
+  }
+
   /** Reads the Ed25519 private key of a replica. */
   public byte[] loadSigningKey(int replicaIndex) {
     Principal replica = Principal.ofReplica(replicaIndex);
@@ -152,26 +224,20 @@ public final class KeyDirectory {
     KeyFile file = KeyFile.read(getKeyPath(self));
     if (!self.role().isParticipant()) {
       protectKeyFiles();
+      MemberTasks.startLauncher();
     }
     if (self.role() == Role.FIRM || file.hasValue(self.getName() + KEY_STEP)) {
       return readIssuedCredentials(self, file);
     }
-    byte[] privateKey = file.getValue(self.getName() + AGREEMENT, KEY_BYTES);
-    checkMatch(self, KeyAgreements.derivePublicKey(privateKey), getAgreementKey(self));
-    Map<Principal, byte[]> pairKeys = new HashMap<>();
-    for (Role role : Role.values()) {
-      if (!canConnect(self.role(), role)) {
-        continue;
-      }
-      for (var peer = new Principal(role, 0);
-          publicFile.hasValue(peer.getName() + AGREEMENT);
-          peer = new Principal(role, peer.index() + 1)) {
-        byte[] secret = KeyAgreements.deriveSecret(privateKey, getAgreementKey(peer));
-        // HKDF-Extract (RFC 5869) with the cluster id as the salt.
-        pairKeys.put(peer, Credentials.createMac(clusterId).doFinal(secret));
-      }
-    }
-    return new Credentials(self, clusterId, 0, pairKeys);
+    MemberList members = readMembers();
+    var privateKey = new PrivateKeyFile(self, file, clusterId);
+    checkIsCurrent(self, privateKey, members);
+    return new Credentials(
+        self,
+        clusterId,
+        0,
+        new KeyRing(
+            self, directory, privateKey, privateKey.derivePeerKeys(getPublicKeys(members))));
   }
 
   /**
@@ -181,7 +247,7 @@ public final class KeyDirectory {
    * @param keyStep that of the holder's last revocation, or 0 for a firm's first key
    */
   public void issueKeys(List<Principal> holders, long keyStep) {
-    Credentials operator = loadCredentials(Principal.OPERATOR);
+    PeerKeys operator = loadCredentials(Principal.OPERATOR).getKeyRing().getPeerKeys();
     for (Principal holder : holders) {
       if (!holder.role().isParticipant() || (holder.role() == Role.LANE && keyStep == 0)) {
         throw new IllegalArgumentException(
@@ -389,7 +455,11 @@ public final class KeyDirectory {
       Principal replica = Principal.ofReplica(index);
       pairKeys.put(replica, file.getValue(getPairKeyName(self, replica), KEY_BYTES));
     }
-    return new Credentials(self, clusterId, keyStep, pairKeys);
+    return new Credentials(
+        self,
+        clusterId,
+        keyStep,
+        new KeyRing(self, directory, null, new PeerKeys(readMembers(), pairKeys, Map.of())));
   }
 
   private static String getPairKeyName(Principal holder, Principal replica) {
@@ -404,32 +474,21 @@ public final class KeyDirectory {
     }
   }
 
-  private static boolean canConnect(Role first, Role second) {
-    return (!first.isParticipant() && !second.isParticipant())
-        || first == Role.REPLICA
-        || second == Role.REPLICA;
-  }
-
-  private byte[] getAgreementKey(Principal principal) {
-    return publicFile.getValue(principal.getName() + AGREEMENT, KEY_BYTES);
-  }
-
   private static void createKeys(
       Path directory, Principal principal, KeyFile publicFile, SecureRandom random)
       throws IOException {
-    var privateFile = new KeyFile(getKeyPath(directory, principal), KeyFile.STATIC_VERSION);
-    byte[] agreementKey = generateBytes(random, KEY_BYTES);
-    privateFile.putValue(principal.getName() + AGREEMENT, agreementKey);
-    publicFile.putValue(
-        principal.getName() + AGREEMENT, KeyAgreements.derivePublicKey(agreementKey));
-    if (principal.role() == Role.REPLICA) {
-      byte[] signingKey = generateBytes(random, KEY_BYTES);
-      byte[] verificationKey = new byte[KEY_BYTES];
-      Ed25519.generatePublicKey(signingKey, 0, verificationKey, 0);
-      privateFile.putValue(principal.getName() + SIGNING, signingKey);
-      publicFile.putValue(principal.getName() + SIGNING, verificationKey);
+    PrivateKeyFile keys =
+        PrivateKeyFile.generateKeys(
+            principal,
+            getKeyPath(directory, principal),
+            publicFile.getValue(CLUSTER_ID, CLUSTER_ID_BYTES),
+            random);
+    publicFile.putValue(principal.getName() + AGREEMENT, keys.getPublicKey());
+    if (principal.role() == Role.REPLICA || principal.role() == Role.OPERATOR) {
+      publicFile.putValue(
+          principal.getName() + SIGNING, MemberCodec.deriveVerificationKey(keys.getSigningKey()));
     }
-    privateFile.write(PRIVATE_PERMISSIONS);
+    keys.getFile().write(PRIVATE_PERMISSIONS);
   }
 
   private static List<Principal> listPrincipals(int sequencerCount, int laneCount) {

@@ -23,6 +23,11 @@ public interface Network extends AutoCloseable {
    */
   int poll(Handler handler, long timeoutNanos);
 
+  /** Returns the current state. Each connection whose key it revokes is closed on return. */
+  default MemberState getMemberState() {
+    return MemberState.INITIAL;
+  }
+
   /** Ends a wait in {@link #poll}. Any thread may call it. */
   void wakeUp();
 

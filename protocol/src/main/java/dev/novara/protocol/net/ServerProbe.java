@@ -9,14 +9,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 
 /** What a server states in its handshake, which its pair key with the operator authenticates. */
-public record ServerProbe(ProtocolVersions versions) {
+public record ServerProbe(ProtocolVersions versions, long membersVersion) {
   /** Blocks for the first two messages of a handshake. {@code timeout} holds for each read. */
   public static ServerProbe run(
       Credentials operator, InetSocketAddress address, Principal server, Duration timeout)
       throws IOException {
     Handshake handshake = Handshake.startClient(operator, server);
     try (var socket = new Socket()) {
-      socket.connect(address, (int) timeout.toMillis());
+      socket.connect(operator.findCurrentAddress(server, address), (int) timeout.toMillis());
       socket.setSoTimeout((int) timeout.toMillis());
       byte[] hello = new byte[handshake.getOutput().remaining()];
       handshake.getOutput().get(hello);
@@ -29,6 +29,7 @@ public record ServerProbe(ProtocolVersions versions) {
         handshake.advance();
       }
     }
-    return new ServerProbe(handshake.getPeerVersions());
+    return new ServerProbe(
+        handshake.getPeerVersions(), handshake.getPeerMembersVersion().orElseThrow());
   }
 }

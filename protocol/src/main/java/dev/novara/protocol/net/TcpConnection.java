@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
@@ -24,17 +25,22 @@ final class TcpConnection implements Network.Connection {
   private record Session(Buffers buffers, FrameCipher receiveCipher, FrameCipher sendCipher) {}
 
   private final Handshake handshake;
-  private final boolean isOutbound;
+
+  /** Is null for an inbound connection. */
+  private final @Nullable InetSocketAddress serverAddress;
+
   private final long handshakeDeadlineNanos;
   private @Nullable SelectionKey key;
   private @Nullable Session session;
   private @Nullable String closeReason;
   private boolean isRefused;
   private boolean isWriteBlocked;
+  private boolean isNoticeDue;
 
-  TcpConnection(Handshake handshake, boolean isOutbound, long handshakeDeadlineNanos) {
+  TcpConnection(
+      Handshake handshake, @Nullable InetSocketAddress serverAddress, long handshakeDeadlineNanos) {
     this.handshake = handshake;
-    this.isOutbound = isOutbound;
+    this.serverAddress = serverAddress;
     this.handshakeDeadlineNanos = handshakeDeadlineNanos;
   }
 
@@ -76,7 +82,29 @@ final class TcpConnection implements Network.Connection {
   }
 
   boolean isOutbound() {
-    return isOutbound;
+    return serverAddress != null;
+  }
+
+  /** Closes the connection if {@code keys} revoke it, and else tells a client of their list. */
+  void onKeysChanged(PeerKeys keys) {
+    if (handshake.isRevokedBy(keys)) {
+      abort("the operator has changed a key of this connection");
+    }
+    isNoticeDue = !isOutbound();
+  }
+
+  /** Call it once, when the handshake has completed or failed. */
+  void reportServerVersion(MemberGossip gossip) {
+    if (serverAddress != null && handshake.getPeerMembersVersion().isPresent()) {
+      gossip.onVersionAnnounced(serverAddress, handshake.getPeerMembersVersion().getAsLong());
+    }
+  }
+
+  /** Call it after {@link #receiveFrames}. */
+  void reportNotice(MemberGossip gossip) {
+    if (session != null && session.buffers.reader.pollNotice() && serverAddress != null) {
+      gossip.onVersionAnnounced(serverAddress, MemberGossip.UNKNOWN_VERSION);
+    }
   }
 
   boolean isClosed() {
@@ -113,7 +141,7 @@ final class TcpConnection implements Network.Connection {
   }
 
   /** Continues connecting and authenticating, and returns true when both are complete. */
-  boolean advanceHandshake() {
+  boolean advanceHandshake(MemberExchange exchange) {
     SocketChannel channel = getChannel();
     try {
       if (!channel.finishConnect()) {
@@ -137,6 +165,11 @@ final class TcpConnection implements Network.Connection {
       handshake.checkCommonVersion();
       return true;
     } catch (IOException exception) {
+      if (handshake.isExchangeRequested()) {
+        closeReason = "the socket carries an exchange of member lists";
+        requireNonNull(key).cancel();
+        exchange.startServing(channel);
+      }
       abort(exception);
       return false;
     }
@@ -170,6 +203,9 @@ final class TcpConnection implements Network.Connection {
   void flush() {
     if (session == null || isClosed() || isWriteBlocked) {
       return;
+    }
+    if (isNoticeDue && handshake.hasExtensions()) {
+      isNoticeDue = !session.buffers.writer.offerNotice(session.sendCipher);
     }
     try {
       isWriteBlocked = !session.buffers.writer.writeTo(getChannel());

@@ -70,12 +70,15 @@ public final class TcpNetwork implements Network {
   private final long maxParticipantConnections;
   private final Selector selector;
   private final HostResolver resolver;
+  private final MemberExchange exchange;
+  private final MemberGossip gossip;
   private final OutgoingPayload payload;
   private final List<ServerSocketChannel> listeners = new ArrayList<>();
   private final List<TcpConnection> connections = new ArrayList<>();
   private final ArrayDeque<Buffers> freeBuffers = new ArrayDeque<>();
   private final List<SelectionKey> readyKeys = new ArrayList<>();
   private final Consumer<SelectionKey> readyKeyCollector = readyKeys::add;
+  private PeerKeys keys;
   private boolean isAcceptSuspended;
   private long acceptRetryNanos;
   private volatile boolean isWakeUpPending;
@@ -99,6 +102,9 @@ public final class TcpNetwork implements Network {
     this.settings = settings;
     this.clock = clock;
     this.resolver = resolver;
+    keys = credentials.getKeyRing().getPeerKeys();
+    exchange = new MemberExchange(credentials);
+    gossip = new MemberGossip(credentials, exchange, clock);
     maxParticipantConnections =
         settings.acceptedRoles().stream().anyMatch(Principal.Role::isParticipant)
             ? Math.min(MAX_PARTICIPANT_CONNECTIONS, getMaxDescriptorCount() / 2)
@@ -143,10 +149,12 @@ public final class TcpNetwork implements Network {
 
   @Override
   public Connection connect(InetSocketAddress address, Principal expectedPeer) {
+    InetSocketAddress latestAddress =
+        resolver.getLatestAddress(credentials.findCurrentAddress(expectedPeer, address));
     TcpConnection connection =
-        addConnection(Handshake.startClient(credentials, expectedPeer), true);
+        addConnection(Handshake.startClient(credentials, expectedPeer), latestAddress);
     try {
-      InetSocketAddress latestAddress = checkResolved(resolver.getLatestAddress(address));
+      checkResolved(latestAddress);
       SocketChannel channel = SocketChannel.open();
       registerChannel(connection, channel, OP_CONNECT);
       if (channel.connect(latestAddress)) {
@@ -161,6 +169,8 @@ public final class TcpNetwork implements Network {
 
   @Override
   public int poll(Handler handler, long timeoutNanos) {
+    applyKeyChanges();
+    gossip.doWork();
     int callCount = flushAndRemoveClosed(handler);
     if (isAcceptSuspended && clock.nanoTime() - acceptRetryNanos >= 0) {
       setAcceptSuspended(false);
@@ -173,6 +183,22 @@ public final class TcpNetwork implements Network {
       callCount += flushAndRemoveClosed(handler);
     }
     return callCount;
+  }
+
+  @Override
+  public MemberState getMemberState() {
+    applyKeyChanges();
+    return keys.getState();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each change creates another object.
+  private void applyKeyChanges() {
+    PeerKeys newKeys = credentials.getKeyRing().getPeerKeys();
+    if (newKeys != keys) {
+      keys = newKeys;
+      connections.forEach(connection -> connection.onKeysChanged(newKeys));
+      gossip.onOwnListChanged();
+    }
   }
 
   @Override
@@ -224,7 +250,11 @@ public final class TcpNetwork implements Network {
       return 0;
     }
     if (connection.isInHandshake()) {
-      if (!connection.advanceHandshake() || !tryOpenConnection(connection)) {
+      boolean isComplete = connection.advanceHandshake(exchange);
+      if (isComplete || connection.isClosed()) {
+        connection.reportServerVersion(gossip);
+      }
+      if (!isComplete || !tryOpenConnection(connection)) {
         return 0;
       }
       handler.onConnected(connection);
@@ -233,7 +263,9 @@ public final class TcpNetwork implements Network {
     if (key.isWritable()) {
       connection.onWritable();
     }
-    return key.isReadable() ? connection.receiveFrames(handler) : 0;
+    int frameCount = key.isReadable() ? connection.receiveFrames(handler) : 0;
+    connection.reportNotice(gossip);
+    return frameCount;
   }
 
   /** Accepts one connection per poll, so that a flood cannot starve the open ones. */
@@ -244,7 +276,7 @@ public final class TcpNetwork implements Network {
     }
     closeOldestInbound(TcpConnection::isInHandshake, MAX_HANDSHAKES);
     TcpConnection connection =
-        addConnection(Handshake.startServer(credentials, settings.acceptedRoles()), false);
+        addConnection(Handshake.startServer(credentials, settings.acceptedRoles()), null);
     try {
       registerChannel(connection, channel, OP_READ);
     } catch (IOException exception) {
@@ -349,9 +381,10 @@ public final class TcpNetwork implements Network {
     return callCount;
   }
 
-  private TcpConnection addConnection(Handshake handshake, boolean isOutbound) {
+  private TcpConnection addConnection(
+      Handshake handshake, @Nullable InetSocketAddress serverAddress) {
     var connection =
-        new TcpConnection(handshake, isOutbound, clock.nanoTime() + HANDSHAKE_TIMEOUT_NANOS);
+        new TcpConnection(handshake, serverAddress, clock.nanoTime() + HANDSHAKE_TIMEOUT_NANOS);
     connections.add(connection);
     return connection;
   }

@@ -97,7 +97,7 @@ public final class FeedAgents implements AutoCloseable {
     int replicaIndex = credentials.getSelf().index();
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     var revocationFile = new RevocationFile(config.keyDirectory());
-    VoteSigner signer = VoteSigner.load(keys, replicaIndex);
+    var signer = new VoteSigner(keys.getClusterId(), replicaIndex, credentials::getSigningKey);
     Network network = networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.FEED_SERVER));
     try {
       network.listen(config.replicas().get(replicaIndex).getFeedAddress());

@@ -1,0 +1,121 @@
+package dev.novara.cli.members;
+
+import dev.novara.cli.control.ControlOptions;
+import dev.novara.cluster.config.ClusterFileEditor;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.MemberEditor;
+import dev.novara.protocol.net.MemberEntry;
+import dev.novara.protocol.net.MemberEntry.Address;
+import dev.novara.protocol.net.MemberList;
+import dev.novara.protocol.net.Principal;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "member",
+    description =
+        "Replaces servers and their keys, while the cluster serves. Each command can be repeated.")
+public final class MemberCommand {
+  @Command(
+      name = "replace",
+      description = {
+        "Gives a server a new key and address, and revokes its old key.",
+        "The old process stops. Start the new one afterwards; no other process restarts."
+      })
+  void replaceServer(
+      @Mixin ControlOptions control,
+      @Parameters(paramLabel = "NAME", description = "The server, such as replica2.") String name,
+      @Mixin AddressOptions address) {
+    ClusterConfig config = control.readConfig();
+    Member member = Members.getMember(config, name);
+    Principal server = member.toPrincipal();
+    var clusterFile = new ClusterFileEditor(control.getConfigFile());
+    try (var change = new MemberChange(config, server, control.getTimeout())) {
+      MemberEditor editor = change.getEditor();
+      var move = new ServerMove(config, member, address, clusterFile);
+      change.synchronizeServers();
+      List<Address> addresses = move.listAddresses(editor.getList().getEntry(server));
+      if (!editor.hasPendingKey(server) || !addresses.isEmpty()) {
+        move.checkOtherSequencersAreStopped(change::readReports);
+        change.prepareAbsence();
+        editor.changeKey(server, true, addresses);
+      }
+      change.publishChange();
+      move.findFormerAddress().ifPresent(change::notifyFormerServer);
+      clusterFile.writeChanges();
+      editor.releaseKey(server);
+      System.out.printf(
+          "The old key of %s is revoked. Copy %s, and %s.key, members and public.keys of %s, to %s. Then start %s there%s.%n",
+          name,
+          control.getConfigFile(),
+          name,
+          config.keyDirectory(),
+          move.getNewHost(),
+          name,
+          member.role() == Role.REPLICA ? ", on an empty directory" : "");
+    }
+  }
+
+  @Command(
+      name = "rotate-key",
+      description = {
+        "Gives a server or the operator a new key, and revokes the old one.",
+        "A running server loads the new key file by itself, and keeps its data."
+      })
+  void rotateKey(
+      @Mixin ControlOptions control,
+      @Parameters(paramLabel = "NAME", description = "A server, such as replica2, or operator.")
+          String name) {
+    ClusterConfig config = control.readConfig();
+    Principal holder =
+        name.equals(Principal.OPERATOR.getName())
+            ? Principal.OPERATOR
+            : Members.getMember(config, name).toPrincipal();
+    try (var change = new MemberChange(config, holder, control.getTimeout())) {
+      change.synchronizeServers();
+      if (change.getEditor().hasPendingKey(holder)) {
+        throw new NovaraException(
+            "the replacement of %s is incomplete; repeat that command first".formatted(name));
+      }
+      change.prepareAbsence();
+      change.getEditor().changeKey(holder, false, List.of());
+      change.publishChange();
+    }
+    System.out.printf(
+        "The old key of %s is revoked. Copy %s to each other host that uses it.%n",
+        name, KeyDirectory.open(config.keyDirectory()).getKeyPath(holder));
+  }
+
+  @Command(name = "list", description = "Prints the changes that this host's members file records.")
+  void printList(@Mixin ControlOptions control) {
+    MemberList list = KeyDirectory.open(control.readConfig().keyDirectory()).readMembers();
+    if (list.getEntries().isEmpty()) {
+      System.out.println("No member has changed since the cluster was formatted.");
+    }
+    for (MemberEntry entry : list.getEntries()) {
+      String action =
+          entry.isRemoved() ? "removed" : entry.isLastChangeOfServer() ? "new server" : "new key";
+      String location =
+          entry.addresses().isEmpty()
+              ? ""
+              : ", at %s %s"
+                  .formatted(
+                      entry.addresses().getLast().host(), entry.addresses().getLast().ports());
+      System.out.printf(
+          "%s: %s since %s%s%n",
+          entry.principal().getName(),
+          action,
+          Instant.EPOCH.plus(entry.version(), ChronoUnit.MICROS),
+          location);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+# The member list
+
+## Problem
+
+A model tester who acted as an operator of 0.5.0 found that no server's or operator's key could be replaced, even after a theft, and that one replica's new address took 11 restarts.
+The runbook for a lost host began with "make sure that it cannot start again", which nobody can do for a host that is only unreachable.
+
+## Where the list lives
+
+It is outside the log, because a process needs keys and addresses before it can read the log, and a restore must not bring a stolen key back. The five replica indexes stay, so a replacement is the existing case of a lost disk, plus an old process that may still run.
+
+The options below were compared by reasoning and in Spin. None is on the serving path, which gains one volatile read in each poll and for each frame at a replica.
+
+## Keeping the old replica out
+
+| Option | Result |
+|---|---|
+| A replica refuses every peer with an older list | The first design, rejected. It must close its open connection to the sequencer, which starts an election and can revoke results. |
+| The list travels in the connection, and the sequencer verifies it before the next frame | Rejected. A signature check and about 80 key agreements in cold code would stall the replication thread for an election timeout or more. |
+| **Each replica names the five server ids before any later vote, and the sequencer drops a replica whose own id is lower** | Chosen. It needs no cryptography, because the replicas are trusted not to lie. The list itself follows on a background thread. |
+
+`model/election.pml` got a sixth process for this. With `REPLACEMENT` it passes 3 epochs of 1 block (5.3M states) and 2 epochs of 2 blocks (8.1M). It refutes a start after only two confirmations, and replicas that do not name the ids.
+The base model's count of states is unchanged.
+
+Writing the model showed two holes in the first plan:
+
+- A replica can confirm the list, and then lose it with its disk. The sequencer therefore refuses an unsynced replica that lacks an id.
+- The command could count that confirmation together with two later ones. It therefore asks twice, as an election does.
+
+**Not checked in Spin:** the first of those needs a wipe and four epochs, or two blocks in each of three. A search of another planted variant with 3 epochs and 2 blocks was stopped after 18 minutes at 4.8 GB. `ReplacementTest` has that case on the production code,
+and all its three tests fail if the sequencer ignores the ids.
+
+## Two commands at once
+
+"One content for each version" leaves five replicas split between two contents, and resolving that is another consensus protocol. Instead, the entries of one member are totally ordered, and a process adopts only a list that takes no entry back.
+Two lists can then be incomparable, but each command first merges what the replicas have. A version is a time, so that a repeated command wins over a lost attempt.
+
+The exception is a list with a later operator key, which always wins. Otherwise a thief could give one replica an entry that blocks the rotation there for ever.
+
+## The keys of firms
+
+A firm's key derives from the pair keys of the operator and each replica, so a new key of either would break every firm.
+
+| Option | Result |
+|---|---|
+| Keep those five secrets for ever | Rejected. The thief of any old replica key could read every feed at its successor, for ever. |
+| New secrets at once | Rejected. Each replacement would need a new file at every firm before the next one. |
+| The secrets in the list, encrypted for each holder | Rejected. A merge across a rotation of the operator's key would have to encrypt them again with a retired key. |
+| **The secret that was current at the key's key step** | Chosen. A key step is already a time, so old keys keep working, and `key replace` moves a firm to the new secret. |
+
+## Spreading the list
+
+A timer in every process was rejected, because a sequencer would allocate for ever. The handshake carries the version, and a server sends a notice of 20 bytes when its list changes. Only a client that sees another version opens an exchange.
+A cluster that never changes a member therefore opens no further connection. The exchange has no handshake, since a peer with an old list may have no valid key.
+
+A thread inherits its creator's CPUs and priority, so the pinned threads hand these tasks to a launcher that starts with the process.
+
+## Limits
+
+- A cluster of 0.5.0 has no verification key of the operator. Its X25519 key could sign, but that needs curve code that no library of ours offers. `public.keys` must be copied once instead.
+- A host whose `members` is overwritten by an older copy while its replica keeps its disk looks like one that never confirmed.
+- Retired keys verify certificates of any step. A thief could backdate a statement, so a time limit would add little.

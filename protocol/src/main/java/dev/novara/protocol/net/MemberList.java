@@ -1,0 +1,102 @@
+package dev.novara.protocol.net;
+
+import dev.novara.protocol.Limits;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The signed content of a key directory's {@code members} file: the keys and addresses that differ
+ * from those of the formatted cluster. It is outside the log, because reading the log needs it, and
+ * a restore must not revert it. Immutable.
+ */
+public final class MemberList {
+  /** The list of a cluster that the operator has never changed. */
+  public static final MemberList EMPTY = new MemberList(0, new byte[0], List.of(), new byte[0]);
+
+  private final long version;
+  private final byte[] firstOperatorKey;
+  private final Map<Principal, MemberEntry> entries = new LinkedHashMap<>();
+  private final byte[] encoding;
+
+  MemberList(
+      long version, byte[] firstOperatorKey, Collection<MemberEntry> entries, byte[] encoding) {
+    this.version = version;
+    this.firstOperatorKey = firstOperatorKey;
+    entries.forEach(entry -> this.entries.put(entry.principal(), entry));
+    this.encoding = encoding;
+  }
+
+  /**
+   * Returns the UTC time of the list's creation in microseconds, which exceeds that of its
+   * predecessor.
+   */
+  public long getVersion() {
+    return version;
+  }
+
+  public List<MemberEntry> getEntries() {
+    return List.copyOf(entries.values());
+  }
+
+  /** A monitor has the entry of its sequencer. */
+  public MemberEntry getEntry(Principal principal) {
+    Principal holder =
+        principal.role() == Principal.Role.MONITOR
+            ? Principal.ofSequencer(principal.index())
+            : principal;
+    MemberEntry entry = entries.get(holder);
+    return entry == null ? MemberEntry.createUnchanged(holder) : entry;
+  }
+
+  MemberState createState() {
+    return new MemberState(
+        version,
+        IntStream.range(0, Limits.REPLICA_COUNT)
+            .mapToObj(index -> getEntry(Principal.ofReplica(index)).serverId())
+            .toList());
+  }
+
+  byte[] getEncoding() {
+    return encoding;
+  }
+
+  /** Returns the operator's verification keys from the first, each of which has signed the next. */
+  List<byte[]> listOperatorKeys() {
+    return Stream.concat(
+            Stream.of(firstOperatorKey),
+            getEntry(Principal.OPERATOR).keys().stream().map(MemberEntry.Key::verificationKey))
+        .toList();
+  }
+
+  /** Returns whether this list's signer is that of {@code other}, or one of its successors. */
+  boolean continuesOperatorKeys(MemberList other) {
+    List<byte[]> ownKeys = listOperatorKeys();
+    List<byte[]> otherKeys = other.listOperatorKeys();
+    return ownKeys.size() >= otherKeys.size()
+        && IntStream.range(0, otherKeys.size())
+            .allMatch(index -> Arrays.equals(ownKeys.get(index), otherKeys.get(index)));
+  }
+
+  /**
+   * Returns whether a holder of {@code other} may adopt this list. It must take no change back,
+   * unless it retires the key that signed {@code other}, which may be stolen.
+   */
+  boolean supersedes(MemberList other) {
+    if (version == 0 || other.version == 0) {
+      return version > other.version;
+    }
+    return continuesOperatorKeys(other)
+        && (!other.continuesOperatorKeys(this)
+            || (version > other.version && includesChanges(other)));
+  }
+
+  boolean includesChanges(MemberList other) {
+    return other.entries.values().stream()
+        .allMatch(entry -> MemberEntry.AGE_ORDER.compare(getEntry(entry.principal()), entry) >= 0);
+  }
+}
