@@ -16,13 +16,15 @@ class SimulationTest {
 
     assertThat(report.violations()).isEmpty();
     assertThat(Fault.values()).allMatch(fault -> report.coverage().getCount(fault) > 0);
-    // The first two are rare, and have scripted tests. The third needs higher seeds.
+    // The first two are rare, and have scripted tests. The third needs higher seeds, and
+    // NetworkSimulationTest checks the last.
     assertThat(
             EnumSet.complementOf(
                 EnumSet.of(
                     Coverage.Event.DAMAGED_LOGS,
                     Coverage.Event.SNAPSHOT_INSTALLS,
-                    Coverage.Event.ZEROED_SEGMENTS)))
+                    Coverage.Event.ZEROED_SEGMENTS,
+                    Coverage.Event.FINAL_GATEWAY_RECORDS)))
         .allMatch(event -> report.coverage().getCount(event) > 0);
   }
 
