@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.agrona.concurrent.SystemEpochMicroClock;
 
 /** The steps that every change of one member takes. Each can be repeated. */
 final class MemberChange implements AutoCloseable {
@@ -32,7 +33,7 @@ final class MemberChange implements AutoCloseable {
     this.config = config;
     this.target = target;
     this.timeout = timeout;
-    editor = MemberEditor.open(config.keyDirectory());
+    editor = MemberEditor.open(config.keyDirectory(), new SystemEpochMicroClock());
     publisher = new ListPublisher(config, editor, target, timeout);
   }
 

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
+import org.agrona.concurrent.SystemEpochMicroClock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,7 +153,8 @@ class MemberCommandTest {
 
   @Test
   void interruptedReplacementIsCompletedWithTheSameKey() throws Exception {
-    try (var editor = MemberEditor.open(getKeyDirectory(operatorFile))) {
+    try (var editor =
+        MemberEditor.open(getKeyDirectory(operatorFile), new SystemEpochMicroClock())) {
       editor.changeKey(REPLICA.toPrincipal(), true, List.of());
     }
     String pendingKey = Files.readString(getKeyDirectory(operatorFile).resolve("replica2.key.new"));

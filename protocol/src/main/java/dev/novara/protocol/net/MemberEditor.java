@@ -11,12 +11,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.concurrent.EpochMicroClock;
 
 /**
  * Changes the member list of a key directory, with the operator's key. A change first writes the
@@ -25,10 +24,12 @@ import java.util.Map;
  */
 public final class MemberEditor implements AutoCloseable {
   private final Path directory;
+  private final EpochMicroClock clock;
   private final ProcessLock lock;
   private Credentials credentials;
 
-  private MemberEditor(Path directory, ProcessLock lock) {
+  private MemberEditor(Path directory, EpochMicroClock clock, ProcessLock lock) {
+    this.clock = clock;
     this.directory = directory;
     this.lock = lock;
     // An interrupted rotation can have revoked operator.key.
@@ -38,12 +39,12 @@ public final class MemberEditor implements AutoCloseable {
   }
 
   /** Excludes other editors of {@code directory} until it is closed. */
-  public static MemberEditor open(Path directory) {
+  public static MemberEditor open(Path directory, EpochMicroClock clock) {
     KeyDirectory.open(directory).checkOwnership();
     ProcessLock lock =
         ProcessLock.waitForLock(directory.resolve(".member-command.lock"), "the member list");
     try {
-      return new MemberEditor(directory, lock);
+      return new MemberEditor(directory, clock, lock);
     } catch (RuntimeException exception) {
       lock.close();
       throw exception;
@@ -197,8 +198,7 @@ public final class MemberEditor implements AutoCloseable {
   }
 
   private long createVersion() {
-    return Math.max(
-        getList().getVersion() + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    return Math.max(getList().getVersion() + 1, clock.microTime());
   }
 
   private Path getPendingPath(Principal member) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.agrona.concurrent.SystemEpochMicroClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,7 +39,7 @@ abstract class MemberFixture {
   }
 
   static MemberList editList(Path host, Consumer<MemberEditor> change) {
-    try (var editor = MemberEditor.open(host)) {
+    try (var editor = MemberEditor.open(host, new SystemEpochMicroClock())) {
       change.accept(editor);
       return editor.getList();
     }
