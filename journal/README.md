@@ -35,6 +35,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 ## Book and controls
 
 - [The generational book](generational-book.md)
+- [Lazy links](lazy-links.md)
 - [Book layout](book-layout.md). *Superseded by [the generational book](generational-book.md).*
 - [The book's loop for passive steps](book-loop.md). *Superseded by [the generational book](generational-book.md).*
 - [Prefetching in the book](book-prefetch.md). *Superseded by [the generational book](generational-book.md).*

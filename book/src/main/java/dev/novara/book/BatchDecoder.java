@@ -1,6 +1,5 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.countZero;
 import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.getUnsignedByte;
 import static dev.novara.book.BookMemory.getUnsignedInt;
@@ -10,50 +9,51 @@ import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
 import static dev.novara.book.Layout.ADD_LIST;
 import static dev.novara.book.Layout.CHAIN;
-import static dev.novara.book.Layout.DAY_BIT;
 import static dev.novara.book.Layout.DECODED_END_STEP;
 import static dev.novara.book.Layout.FIRM_MULTIPLIER;
 import static dev.novara.book.Layout.GENERAL_LIST;
-import static dev.novara.book.Layout.HEAD_DIFFERENCES;
 import static dev.novara.book.Layout.ID_MULTIPLIER;
+import static dev.novara.book.Layout.INTERVAL_BYTES;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
-import static dev.novara.book.Layout.MISS_LIST;
+import static dev.novara.book.Layout.NEAR_COUNT;
+import static dev.novara.book.Layout.NEAR_INTERVAL;
+import static dev.novara.book.Layout.NEAR_LIST;
 import static dev.novara.book.Layout.NURSERY;
+import static dev.novara.book.Layout.NURSERY_PRICES;
 import static dev.novara.book.Layout.OPERATIONS;
 import static dev.novara.book.Layout.ORDER_BYTES;
-import static dev.novara.book.Layout.RANK;
+import static dev.novara.book.Layout.OWNER;
+import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.REMOVE_LIST;
-import static dev.novara.book.Layout.REPLACE_LIST;
-import static dev.novara.book.Layout.TARGETS;
-import static dev.novara.book.Layout.TARGET_FIRMS;
-import static dev.novara.book.Layout.TARGET_KEYS;
+import static dev.novara.book.Layout.SIDE_INTERVALS;
+import static dev.novara.book.Layout.VENUE_INTERVAL;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
-import dev.novara.protocol.StepBatch;
-import org.agrona.UnsafeApi;
 
 /**
- * Checks a batch's ids, partitions its steps into lists, presets its results, writes its new orders
- * into the nursery and hashes its targets. No loop branches on the type of an ordinary request.
+ * Checks a batch's ids, partitions its steps into lists, presets its results, and admits its new
+ * orders into the nursery. No loop branches on the type of an ordinary request.
  */
 final class BatchDecoder {
-  // A table entry for each operation byte, which is type | flags << 4.
-  private static final int INCREMENTS = 0;
-  private static final int RANK_MASK = 8;
-  private static final int DAY_MASK = 12;
-  private static final int ENTRY_BYTES = 16;
-  static final int TABLE_BYTES = 256 * ENTRY_BYTES;
+  // Three columns of 8 bytes, with a row for each operation byte, which is type | flags << 4.
+  private static final int INCREMENTS = OPERATIONS;
+  private static final int COLUMN_BYTES = 256 * Long.BYTES;
+  private static final int OWNER_BITS = INCREMENTS + COLUMN_BYTES;
+
+  /** The prices at which the order is passive. It is empty for rare operations. */
+  private static final int INTERVALS = OWNER_BITS + COLUMN_BYTES;
+
+  static final int TABLE_BYTES = 3 * COLUMN_BYTES;
 
   // The increments of the packed list sizes, and the preset result code.
   private static final long ADD_INCREMENT = ITEM_BYTES | (long) ResultCode.RESTING << 48;
   private static final long REMOVE_INCREMENT = ITEM_BYTES << 16;
   private static final long GENERAL_INCREMENT = (long) ITEM_BYTES << 32;
-
-  private static final int FIRM_OVERFLOW_BITS = 0xFFFF & -Limits.MAX_FIRMS;
+  private static final long SIZES_MASK = 0xFFFF_FFFF_FFFFL;
 
   private BatchDecoder() {}
 
@@ -62,13 +62,31 @@ final class BatchDecoder {
       int type = operation & 0xF;
       int flags = operation >>> 4;
       boolean hasOwnSide = type == OrderType.LIMIT || type == OrderType.POST_ONLY;
-      long entry = OPERATIONS + (long) operation * ENTRY_BYTES;
-      putLong(base, entry + INCREMENTS, computeIncrements(type, flags));
-      // A replace starts as a buy order. The side pass inverts its rank if its target sells.
-      putInt(
-          base, entry + RANK_MASK, PriceTrie.toRank(0, hasOwnSide ? flags & OrderFlags.SELL : 0));
-      putInt(
-          base, entry + DAY_MASK, hasOwnSide && (flags & OrderFlags.DAY) != 0 ? DAY_BIT << 16 : 0);
+      // A replace gets its side and its day flag in the side pass.
+      int side = hasOwnSide ? flags & OrderFlags.SELL : 0;
+
+      long increments = computeIncrements(type, flags);
+      long row = (long) operation * Long.BYTES;
+      putLong(base, row + INCREMENTS, increments);
+
+      putLong(
+          base,
+          row + OWNER_BITS,
+          Orders.packOwner(0, side, hasOwnSide ? flags & OrderFlags.DAY : 0));
+    }
+  }
+
+  /** Copies the intervals of {@link PassiveLimits} into the rows whose flags are below 8. */
+  static void copyIntervals(long base) {
+    long buyInterval = getLong(base, SIDE_INTERVALS);
+    long sellInterval = getLong(base, SIDE_INTERVALS + INTERVAL_BYTES);
+    long venueInterval = getLong(base, VENUE_INTERVAL);
+    for (int flags = 0; flags < OrderFlags.KEEP_QUANTITY; flags++) {
+      long interval = (flags & OrderFlags.SELL) == 0 ? buyInterval : sellInterval;
+      long column = INTERVALS + ((long) flags << 4) * Long.BYTES;
+      putLong(base, column + OrderType.LIMIT * Long.BYTES, interval);
+      putLong(base, column + OrderType.POST_ONLY * Long.BYTES, interval);
+      putLong(base, column + OrderType.REPLACE * Long.BYTES, venueInterval);
     }
   }
 
@@ -92,104 +110,87 @@ final class BatchDecoder {
    * Returns the sizes of the add, remove and general list, 16 bits each. It stops before a control
    * step that is not the first, and then stores that step in {@link Layout#DECODED_END_STEP}.
    */
-  static long runPartitionPass(long base, long endStep) {
+  static long runPartitionPass(long base, long record, long endRecord) {
     long sizes = 0;
-    for (long step = 0; step != endStep; step += StepRecords.RECORD_BYTES) {
-      long record = StepRecords.getRecordOfStep(base, step);
-      long header = StepRecords.getHeader(record);
-      long firmRecord = FirmTable.getRecord(header);
+    for (; record != endRecord; record += StepRecords.RECORD_BYTES) {
+      long firm = getUnsignedShort(record, 0);
+      long firmRecord = FirmTable.getRecord(firm);
       long id = StepRecords.getOrderId(record);
       long lastId = FirmTable.getLastId(base, firmRecord);
-      long increments = getLong(base, getEntry(record) + INCREMENTS);
-      if (id > lastId && increments != 0 && (header & FIRM_OVERFLOW_BITS) == 0) {
+      long increments = getLong(base, getRow(record) + INCREMENTS);
+      if (id > lastId && increments != 0 && firm < Limits.MAX_FIRMS) {
         FirmTable.setLastId(base, firmRecord, id);
-      } else if (StepBatch.unpackType(header) != OrderType.CONTROL || step == 0) {
+      } else if (StepRecords.getType(record) != OrderType.CONTROL
+          || record == StepRecords.getRecordOfStep(base, 0)) {
         increments = GENERAL_INCREMENT;
       } else {
-        putInt(base, DECODED_END_STEP, step);
+        putInt(base, DECODED_END_STEP, record - StepRecords.getRecordOfStep(base, 0));
         break;
       }
-      UnsafeApi.putLong(record + StepRecords.DETAIL, 0);
-      UnsafeApi.putLong(record + StepRecords.CODE_WORD, increments);
-      UnsafeApi.putLong(record + StepRecords.EARLIER_ID, lastId);
-      UnsafeApi.putLong(record + StepRecords.LIST_SIZES, sizes);
-      putLong(base, (sizes & 0xFFFF) + ADD_LIST, step);
-      putLong(base, ((sizes & 0xFFFF_FFFFL) >>> 16) + REMOVE_LIST, step);
-      putLong(base, (Long.rotateRight(sizes, 32) & 0xFFFF) + GENERAL_LIST, step);
+      putLong(base, (sizes & 0xFFFF) + ADD_LIST, record);
+      putLong(base, ((sizes & 0xFFFF_FFFFL) >>> 16) + REMOVE_LIST, record);
+      putLong(base, (sizes >>> 32) + GENERAL_LIST, record);
       sizes += increments;
+      putLong(record, StepRecords.DETAIL, 0);
+      putLong(record, StepRecords.SIZES_AND_CODE, sizes);
+      putLong(record, StepRecords.EARLIER_ID, lastId);
+      sizes &= SIZES_MASK;
     }
-    return sizes & 0xFFFF_FFFF_FFFFL;
+    return sizes;
   }
 
   /**
-   * Writes and indexes the new orders, and returns the size of the replace list. The order of a
-   * general step gets the quantity 0, at which the link pass stops.
+   * Writes and indexes the new orders. {@code entry} is the first one's value in the index. The
+   * pass is separate from the next, because together their values exceed the registers.
    */
-  static long runAllocationPass(long base, long endItem, long firstOrder) {
+  static void runAllocationPass(long base, long endItem, long entry) {
     long idMultiplier = getLong(base, ID_MULTIPLIER);
     long firmMultiplier = getLong(base, FIRM_MULTIPLIER);
-    long replaceBytes = 0;
-    long order = firstOrder;
-    for (long item = 0; item != endItem; item += ITEM_BYTES, order += ORDER_BYTES) {
-      long step = getLong(base, item + ADD_LIST);
-      long record = StepRecords.getRecordOfStep(base, step);
-      long firm = StepRecords.getFirm(record);
+    for (long item = base; item != base + endItem; item += ITEM_BYTES, entry += ORDER_BYTES / 8) {
+      long record = getLong(item, ADD_LIST);
+      long firm = getUnsignedShort(record, 0);
       long key = StepRecords.getOrderId(record) * idMultiplier + firm * firmMultiplier;
-      long entry = getEntry(record);
       long indexEntry = Nursery.getIndexEntry(key);
-      long ownerBits = firm << 16 | getUnsignedInt(base, entry + DAY_MASK);
-      long priceQuantity = UnsafeApi.getLong(record + StepRecords.PRICE);
-      long rankQuantity = priceQuantity ^ getUnsignedInt(base, entry + RANK_MASK);
-      // A negative price would invert the side.
-      if ((int) priceQuantity < 0 || getUnsignedByte(base, entry + INCREMENTS + 4) != 0) {
-        rankQuantity = 0;
-      }
-      putLong(base, order + RANK, rankQuantity);
-      putLong(base, order + KEY, key);
-      putLong(base, order + CHAIN, getUnsignedShort(base, indexEntry) | ownerBits);
-      putShort(base, indexEntry, (order - NURSERY) >>> 3);
-      putLong(base, replaceBytes + REPLACE_LIST, step);
-      // REPLACE equals ITEM_BYTES. Of the add list's other types, only AMEND has that bit.
-      replaceBytes += getUnsignedByte(record, 2) & OrderType.REPLACE;
+      long order = base + entry * 8 + NURSERY;
+      putLong(order, KEY, key);
+      putShort(order, CHAIN, getUnsignedShort(base, indexEntry));
+      putShort(base, indexEntry, entry);
+      putShort(order, OWNER, firm | getLong(base, getRow(record) + OWNER_BITS));
+      putInt(order, QUANTITY, StepRecords.getQuantity(record));
+      putInt(base, entry * 2 + NURSERY_PRICES, StepRecords.getPrice(record));
     }
-    return replaceBytes;
   }
 
   /**
-   * Sets each target to the head of its nursery chain. No address of a store depends on a load, so
-   * the loads of all items overlap.
+   * Lists the near ones among the new orders, and counts all for their firms. It stops at an order
+   * that is not certain to be passive, before it counts that.
    */
-  static void runProbePass(long base, long endItem) {
-    long idMultiplier = getLong(base, ID_MULTIPLIER);
-    long firmMultiplier = getLong(base, FIRM_MULTIPLIER);
-    for (long item = 0; item != endItem; item += ITEM_BYTES) {
-      long record = StepRecords.getRecordOfStep(base, getLong(base, item + REMOVE_LIST));
-      long firm = StepRecords.getFirm(record);
-      long targetId = StepRecords.getTargetId(record);
-      // Ids increase, so such a target can only be an order of this or a later step.
-      if (targetId >= StepRecords.getOrderId(record)) {
-        targetId = 0;
+  static long runAdmissionPass(long base, long firstItem, long endItem, long firstOrder) {
+    long nearCount = getUnsignedInt(base, NEAR_COUNT);
+    long order = firstOrder + firstItem * (ORDER_BYTES / ITEM_BYTES);
+    long item = base + firstItem;
+    for (; item != base + endItem; item += ITEM_BYTES, order += ORDER_BYTES) {
+      long record = getLong(item, ADD_LIST);
+      int price = StepRecords.getPrice(record);
+      putInt(base, nearCount * Integer.BYTES + NEAR_LIST, order);
+      nearCount += PassiveLimits.countPrice(base, NEAR_INTERVAL, price);
+      long firmRecord = FirmTable.getRecordOfFirm(getUnsignedShort(record, 0));
+      if (!PassiveLimits.containsPrice(base, getRow(record) + INTERVALS, price)
+          || !FirmTable.admitsQuantity(base, firmRecord, price, StepRecords.getQuantity(record))
+          || !FirmTable.tryCountOrder(base, firmRecord)) {
+        break;
       }
-      long key = targetId * idMultiplier + firm * firmMultiplier;
-      long order = Nursery.getOrder(base, Nursery.getIndexEntry(key));
-      putLong(base, item + TARGET_KEYS, key);
-      putShort(base, item + TARGET_FIRMS, firm);
-      putInt(base, item + TARGETS, order);
-      putLong(base, item + HEAD_DIFFERENCES, OrderTable.compareKey(base, order, firm, key));
     }
+    putInt(base, NEAR_COUNT, nearCount);
+    return item - base;
   }
 
-  /** Lists the items whose target is not the head of its chain, and returns the list's size. */
-  static long runMissPass(long base, long endItem) {
-    long missCount = 0;
-    for (long item = 0; item != endItem; item += ITEM_BYTES) {
-      putInt(base, missCount * ITEM_BYTES + MISS_LIST, item);
-      missCount += 1 - countZero(getLong(base, item + HEAD_DIFFERENCES));
-    }
-    return missCount * ITEM_BYTES;
+  /** Returns whether the step of {@code record} is in the general list. */
+  static boolean isGeneral(long base, long record) {
+    return (getLong(base, getRow(record) + INCREMENTS) & GENERAL_INCREMENT) != 0;
   }
 
-  private static long getEntry(long record) {
-    return getUnsignedByte(record, 2) * ENTRY_BYTES + OPERATIONS;
+  private static long getRow(long record) {
+    return getUnsignedByte(record, StepRecords.OPERATION) * Long.BYTES;
   }
 }

@@ -26,11 +26,13 @@ final class BookQueries {
     return levels;
   }
 
+  /** {@code afterOrder} is the live order with {@code afterOrderId}, or NULL. */
   static List<RestingOrder> getOpenOrders(
-      OrderSearch search, int firm, long afterOrderId, int maxCount) {
+      OrderSearch search, int firm, long afterOrderId, long afterOrder, int maxCount) {
     List<RestingOrder> openOrders = new ArrayList<>();
-    long start = search.findOrder(firm, afterOrderId);
-    long order = start == NULL ? search.findFirstOfFirm(firm) : search.findNextOfFirm(start);
+
+    long order =
+        afterOrder == NULL ? search.findFirstOfFirm(firm) : search.findNextOfFirm(afterOrder);
     while (order != NULL && openOrders.size() < maxCount) {
       long id = search.getId(order);
       if (id > afterOrderId) {

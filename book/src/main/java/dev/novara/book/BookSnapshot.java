@@ -1,6 +1,9 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.ORDER_BYTES;
+import static dev.novara.book.Layout.PREFETCH_LIST;
 import static dev.novara.protocol.OrderFlags.DAY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
@@ -48,12 +51,12 @@ final class BookSnapshot {
   private final OrderSearch search;
   private final OrderStore store;
   private final OrderTable table;
+  private final OrderLinker linker;
+  private final PricePages pages;
+  private final PassiveLimits limits;
+  private final Prefetcher prefetcher;
   private final ByteBuffer encodedOrders = ByteBuffer.allocate(BATCH_ORDERS * ENCODED_ORDER_BYTES);
   private final long[] ids = new long[BATCH_ORDERS];
-
-  /** Keeps the compiler from removing the prefetching loads. */
-  @SuppressWarnings("UnusedVariable")
-  private int prefetchChecksum;
 
   BookSnapshot(
       long base,
@@ -61,13 +64,20 @@ final class BookSnapshot {
       VenueControls controls,
       OrderSearch search,
       OrderStore store,
-      OrderTable table) {
+      OrderTable table,
+      OrderLinker linker,
+      PricePages pages,
+      PassiveLimits limits) {
     this.base = base;
     this.settings = settings;
     this.controls = controls;
     this.search = search;
     this.store = store;
     this.table = table;
+    this.linker = linker;
+    this.pages = pages;
+    this.limits = limits;
+    prefetcher = new Prefetcher(base);
   }
 
   /** Writes what precedes the orders, and returns the firms for a {@link SnapshotEncoder}. */
@@ -99,7 +109,7 @@ final class BookSnapshot {
       }
       for (int index = 0; index < orderCount; index += BATCH_ORDERS) {
         readOrders(input, Math.min(BATCH_ORDERS, orderCount - index));
-        store.commit();
+        pages.reshapePages();
       }
       long listedCount = 0;
       for (int firm : listFirms(controls)) {
@@ -161,7 +171,7 @@ final class BookSnapshot {
           listBucket(
               encodedOrders.getChar(offset), encodedOrders.getLong(offset + 3), prefetchBytes);
     }
-    prefetchChecksum += BatchPasses.runPrefetchPass(base, prefetchBytes);
+    prefetcher.runPrefetchPass(prefetchBytes);
     for (int index = 0; index < count; index++) {
       loadOrder(encodedOrders);
     }
@@ -169,7 +179,9 @@ final class BookSnapshot {
 
   private long listBucket(int firm, long id, long prefetchBytes) {
     long bucket = table.getHomeBucket(OrderTable.computeKey(base, firm, id));
-    return OrderTable.listBucketLines(base, bucket, prefetchBytes);
+    putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
+    // The first two records of a bucket are the likeliest.
+    return Prefetcher.listNode(base, bucket + ORDER_BYTES, prefetchBytes + Integer.BYTES);
   }
 
   private void loadOrder(ByteBuffer input) {
@@ -183,9 +195,14 @@ final class BookSnapshot {
         "an order has a field out of range");
     long rank = PriceTrie.toRank(price, flags & SELL);
     require(
-        !search.mayCross(rank) || search.findBestOrder(~flags & SELL) == NULL,
+        !limits.mayCross(rank) || search.findBestOrder(~flags & SELL) == NULL,
         "a bid crosses an ask");
-    store.loadOrder(OrderTable.computeKey(base, firm, id), firm, flags & DAY, rank, quantity);
+    long key = OrderTable.computeKey(base, firm, id);
+    int owner = Orders.packOwner(firm, flags & SELL, flags & DAY);
+    long order = table.addOrder(table.getHomeBucket(key), key, quantity, owner);
+    store.addToCounts(order, 1);
+    linker.queueOrder(order, rank, quantity);
+    limits.extendBound(rank);
   }
 
   /**
@@ -203,12 +220,12 @@ final class BookSnapshot {
       for (count = 0; count < BATCH_ORDERS && (ids[count] = input.readLong()) != 0; count++) {
         prefetchBytes = listBucket(firm, ids[count], prefetchBytes);
       }
-      prefetchChecksum += BatchPasses.runPrefetchPass(base, prefetchBytes);
+      prefetcher.runPrefetchPass(prefetchBytes);
       for (int index = 0; index < count; index++) {
         long id = ids[index];
         long order = table.findOrder(firm, OrderTable.computeKey(base, firm, id));
         require(order != NULL && id > previousId && id <= lastId, "a firm lists an invalid id");
-        FirmTable.appendLinks(base, FirmTable.getLinks(base, order), FirmTable.getRecord(firm));
+        FirmTable.appendNode(base, Orders.getNode(base, order), FirmTable.getRecord(firm));
         previousId = id;
       }
     }

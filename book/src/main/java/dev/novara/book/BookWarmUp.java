@@ -8,8 +8,9 @@ import java.util.SplittableRandom;
 
 /**
  * Runs the paths that ordinary trading rarely takes, on a scratch book: orders that trade and rest,
- * amends, fill checks, uncached prices, splits, merges and a full book. Interpreted, each of them
- * would lose its round. Its few steps hardly change the profile of the common paths.
+ * amends, fill checks, uncached prices, splits, merges, a full book and steps that need a backlog.
+ * Interpreted, each of them would lose its round. Its few steps hardly change the profile of the
+ * common paths.
  */
 public final class BookWarmUp implements AutoCloseable {
   private static final int FIRM_COUNT = 4;
@@ -26,7 +27,9 @@ public final class BookWarmUp implements AutoCloseable {
     OrderType.REPLACE
   };
 
-  private final OrderBook book = new OrderBook(new VenueSettings(1, FIRM_COUNT, 400));
+  private final OrderBook book =
+      new OrderBook(
+          new VenueSettings(1, FIRM_COUNT, 400), 1, new LinkPolicy.Parameters(0, 0, 1, 2));
   private final SplittableRandom random = new SplittableRandom(1);
   private long lastOrderId;
   private int midPrice;

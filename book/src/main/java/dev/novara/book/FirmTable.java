@@ -8,7 +8,7 @@ import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.Layout.FIRMS;
 import static dev.novara.book.Layout.FIRM_LINKS;
-import static dev.novara.book.Layout.NEXT;
+import static dev.novara.book.Layout.FIRM_MASK;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.NURSERY;
 import static dev.novara.book.Layout.PREVIOUS;
@@ -17,8 +17,7 @@ import dev.novara.protocol.Limits;
 
 /**
  * What a passive step reads and changes of its firm, in half a cache line. The limits are copies
- * from {@link VenueControls}. A firm's orders are in a circular list by id, whose <i>links</i> are
- * in an array parallel to the order records.
+ * from {@link VenueControls}. The nodes of a firm's orders are in a circular list by id.
  *
  * <pre>
  *  0  last applied id                      16  greatest quantity; 0 admits no order
@@ -29,9 +28,6 @@ import dev.novara.protocol.Limits;
 final class FirmTable {
   /** The last id of a firm that does not exist, so that the check of the id rejects its steps. */
   private static final long ABSENT_FIRM_ID = Long.MAX_VALUE;
-
-  /** An order's links take a quarter of the size of its record. */
-  static final int LINKS_SHIFT = 2;
 
   private static final int MAX_NOTIONAL = 8;
   private static final int MAX_QUANTITY = 16;
@@ -57,7 +53,12 @@ final class FirmTable {
 
   /** {@code owner} is a firm's number, a step's header or an order's owner. */
   static long getRecord(long owner) {
-    return (owner & (Limits.MAX_FIRMS - 1)) * RECORD_BYTES + FIRMS;
+    return getRecordOfFirm(owner & FIRM_MASK);
+  }
+
+  /** {@code firm} must be below {@link Limits#MAX_FIRMS}. */
+  static long getRecordOfFirm(long firm) {
+    return firm * RECORD_BYTES + FIRMS;
   }
 
   static long getLastId(long base, long record) {
@@ -74,8 +75,14 @@ final class FirmTable {
         && (long) price * quantity <= getLong(base, record + MAX_NOTIONAL);
   }
 
-  static boolean hasOrderAllowance(long base, long record) {
-    return getInt(base, record + ORDER_ALLOWANCE) > 0;
+  /** Counts one more order, unless the firm has as many as its limit. */
+  static boolean tryCountOrder(long base, long record) {
+    int allowance = getInt(base, record + ORDER_ALLOWANCE);
+    if (allowance <= 0) {
+      return false;
+    }
+    putInt(base, record + ORDER_ALLOWANCE, allowance - 1);
+    return true;
   }
 
   static void addToOrderCount(long base, long record, int delta) {
@@ -100,33 +107,15 @@ final class FirmTable {
     return record + SENTINEL;
   }
 
-  static long getLinks(long base, long order) {
-    return getUnsignedInt(base, FIRM_LINKS) + (order >>> LINKS_SHIFT);
-  }
-
   /** Returns the order of {@code links}, or NULL for a sentinel. */
   static long getOrder(long base, long links) {
-    return links < NURSERY ? NULL : (links - getUnsignedInt(base, FIRM_LINKS)) << LINKS_SHIFT;
+    return links < NURSERY ? NULL : Orders.getOrderOfNode(base, links - FIRM_LINKS);
   }
 
-  static void appendLinks(long base, long links, long record) {
+  static void appendNode(long base, long node, long record) {
     long sentinel = getSentinel(record);
-    insertLinks(base, links, getUnsignedInt(base, sentinel + PREVIOUS), sentinel);
-  }
-
-  static void insertLinks(long base, long links, long previous, long next) {
-    putInt(base, links + PREVIOUS, previous);
-    putInt(base, links + NEXT, next);
-    putInt(base, previous + NEXT, links);
-    putInt(base, next + PREVIOUS, links);
-  }
-
-  /** Leaves {@code links} unchanged, so that a traversal or a rollback can continue from them. */
-  static void removeLinks(long base, long links) {
-    long previous = getUnsignedInt(base, links + PREVIOUS);
-    long next = getUnsignedInt(base, links + NEXT);
-    putInt(base, previous + NEXT, next);
-    putInt(base, next + PREVIOUS, previous);
+    Orders.insertLinks(
+        base, node + FIRM_LINKS, getUnsignedInt(base, sentinel + PREVIOUS), sentinel);
   }
 
   private static long getOrderLimit(int firm) {

@@ -12,54 +12,85 @@ import org.agrona.BitUtil;
  * An instance has the offsets that depend on the capacity.
  */
 final class Layout {
-  // Order record, in both generations. A trie leaf and a firm's links have the same two fields.
-  static final int ORDER_BYTES = 32;
+  // Order record, in both generations. It has all that the response to a cancel needs.
+  static final int ORDER_BYTES = 16;
+
+  /** A hash of the firm and the order id, from which the id can be computed again. */
+  static final int KEY = 0;
+
+  /** 0 unless the order is live. */
+  static final int QUANTITY = 8;
+
+  /** The firm and the four bits below. It is 0 in a free record of the table. */
+  static final int OWNER = 12;
+
+  /** Nursery: the next index entry. Table: bit 0 if displaced, and the bucket's overflow count. */
+  static final int CHAIN = 14;
+
+  static final int FIRM_MASK = Limits.MAX_FIRMS - 1;
+  static final int SIDE_SHIFT = 12;
+  static final int SELL_BIT = 1 << SIDE_SHIFT;
+  static final int DAY_BIT = 1 << 13;
+
+  /** The order's node is in the list of its firm. */
+  static final int LISTED_BIT = 1 << 14;
+
+  /** The order's node is in the queue of a trie leaf. */
+  static final int QUEUED_SHIFT = 15;
+
+  static final int QUEUED_BIT = 1 << QUEUED_SHIFT;
+
+  // Node, in an array parallel to the records. A leaf and a firm's links start with the same pair.
+  static final int NODE_BYTES = 24;
   static final int PREVIOUS = 0;
   static final int NEXT = 4;
 
   /** The side in bit 31, and the price such that a lesser rank is a better price. */
   static final int RANK = 8;
 
-  /** 0 in a tombstone, in a deferred order and in a free record. */
-  static final int QUANTITY = 12;
+  static final int LEAF = 12;
+  static final int FIRM_LINKS = 16;
 
-  /** A hash of the firm and the order id, from which the id can be computed again. */
-  static final int KEY = 16;
-
-  /** Nursery: the next index entry. Table: bit 0 if displaced, and the bucket's overflow count. */
-  static final int CHAIN = 24;
-
-  /** The firm and {@link #DAY_BIT}, or {@link #NO_FIRM} in a record that no lookup may find. */
-  static final int OWNER = 26;
-
-  /** The trie leaf that queues the order, or NULL if the record is not linked. */
-  static final int LEAF = 28;
-
-  static final int NO_FIRM = 0x7FFF;
-  static final int DAY_BIT = 0x8000;
-
-  /** The null record is all zeros. */
+  /** The null record is all zeros, and has no node. */
   static final long NULL = 0;
 
+  static final int INVERSE_ID_MULTIPLIER = 176;
   static final int ID_MULTIPLIER = 64;
   static final int FIRM_MULTIPLIER = 72;
-  static final int DECODED_END_STEP = 84;
 
-  /** The offset to which a quarter of an order's reference is added to get its firm links. */
-  static final int FIRM_LINKS = 88;
+  /** The signed 64-bit offset to which 1.5 times an order's reference is added to get its node. */
+  static final int NODE_ORIGIN = 80;
 
+  static final int DECODED_END_STEP = 88;
   static final int PAGE_HEADERS = 92;
   static final int DIRTY_HEAD = 96;
   static final int DIRTY_TAIL = 100;
   static final int FIRST_MERGE_CANDIDATE = 104;
-  static final int MIN_PASSIVE_PRICE = 108;
-  static final int PASSIVE_PRICE_COUNT = 112;
-  static final int MERGE_CANDIDATE_COUNT = 116;
+  static final int MERGE_CANDIDATE_COUNT = 108;
+  static final int NEAR_COUNT = 112;
+  static final int REPLACE_BYTES = 116;
 
-  /** A bit for each step of the batch that {@link StepRules} applies, and one for the end step. */
-  static final int GENERAL_STEPS = 128;
+  /** For each side: no order has a lesser rank. */
+  static final int BOUNDS = 120;
 
-  static final int FIRMS = GENERAL_STEPS + 192;
+  // Price intervals, each a least price and a count of prices. See PassiveLimits.
+  static final int INTERVAL_BYTES = 8;
+  static final int SIDE_INTERVALS = 128;
+  static final int VENUE_INTERVAL = SIDE_INTERVALS + 2 * INTERVAL_BYTES;
+
+  /** No control rejects an order whose price and best opposite price are both in it. */
+  static final int TAKER_INTERVAL = VENUE_INTERVAL + INTERVAL_BYTES;
+
+  /** The prices between the horizons of {@link OrderLinker}. */
+  static final int NEAR_INTERVAL = TAKER_INTERVAL + INTERVAL_BYTES;
+
+  /** For each side: the result of the last search for its best order, or NULL. */
+  static final int BEST_ORDERS = NEAR_INTERVAL + INTERVAL_BYTES;
+
+  /** A bit for each step of the batch whose order is deferred. */
+  static final int DEFERRED_STEPS = 192;
+
+  static final int FIRMS = DEFERRED_STEPS + 192;
 
   /** Direct-mapped pairs of a rank and its single-price leaf. */
   static final int LEAF_CACHE = FIRMS + Limits.MAX_FIRMS * FirmTable.BYTES_PER_FIRM;
@@ -70,6 +101,7 @@ final class Layout {
   static final int NURSERY_INDEX = LEAF_CACHE + LEAF_CACHE_ENTRIES * Long.BYTES;
 
   static final int NURSERY_INDEX_BITS = 15;
+  static final int NURSERY_ORDERS = 1 << 14;
 
   /** The trie's permanent pages. */
   static final int DIRECTORY = (NURSERY_INDEX + (Short.BYTES << NURSERY_INDEX_BITS) + 255) & -256;
@@ -82,64 +114,63 @@ final class Layout {
   static final int ITEM_BYTES = 8;
   private static final int LIST_BYTES = MAX_STEPS_PER_ROUND * ITEM_BYTES + 320;
 
-  // An item of these lists starts with its step, in 16 bits.
+  // An item of these lists is the address of a step's record.
   static final int ADD_LIST = STEP_RECORDS + StepRecords.REGION_BYTES;
   static final int REMOVE_LIST = ADD_LIST + LIST_BYTES;
   static final int REPLACE_LIST = REMOVE_LIST + LIST_BYTES;
   static final int GENERAL_LIST = REPLACE_LIST + LIST_BYTES;
 
   // For each item of the remove list.
-  static final int TARGET_FIRMS = REMOVE_LIST + 2;
-  static final int TARGETS = REMOVE_LIST + 4;
-  static final int TARGET_KEYS = GENERAL_LIST + LIST_BYTES;
-  static final int HEAD_DIFFERENCES = TARGET_KEYS + LIST_BYTES;
+  static final int TARGETS = GENERAL_LIST + LIST_BYTES;
+  static final int TARGET_KEYS = TARGETS + LIST_BYTES;
+  static final int TARGET_BUCKETS = TARGETS + 4;
 
-  /** Pairs of an order that the removal pass removed, and its quantity. */
-  static final int TOMBSTONES = HEAD_DIFFERENCES + LIST_BYTES;
+  /** The batch's new orders with a price in {@link #NEAR_INTERVAL}, 32 bits each. */
+  static final int NEAR_LIST = TARGET_KEYS + LIST_BYTES;
 
-  /** Pairs of a remove item whose target is not the head of its nursery chain, and its bucket. */
-  static final int MISS_LIST = TOMBSTONES + LIST_BYTES;
+  /** Pairs of a node and its trie entry, for ranks that are not in the leaf cache. */
+  static final int UNCACHED_LIST = NEAR_LIST + LIST_BYTES;
 
-  /** Pairs of a new order and its trie entry, for ranks that are not in the leaf cache. */
-  static final int UNCACHED_LIST = MISS_LIST + LIST_BYTES;
+  /** Pairs of a live order of a nursery scan, and its bucket. */
+  static final int SURVIVOR_LIST = UNCACHED_LIST + LIST_BYTES;
 
-  /** The ranks whose leaves the commit splits. An order is appended at most twice in a batch. */
-  static final int SPLIT_LIST = UNCACHED_LIST + LIST_BYTES;
+  /** The entries of the removal log whose nodes are unlinked next. */
+  static final int TOMBSTONES = SURVIVOR_LIST + LIST_BYTES;
 
-  /** Pairs of a nursery order that the commit promotes, and its bucket. */
-  static final int SURVIVOR_LIST = SPLIT_LIST + 2 * LIST_BYTES;
+  /** References whose lines the prefetch pass loads. */
+  static final int PREFETCH_LIST = TOMBSTONES + LIST_BYTES;
 
-  /** References whose lines the prefetch pass loads: up to 4 for a target, and 5 for a survivor. */
-  static final int PREFETCH_LIST = SURVIVOR_LIST + 3 * LIST_BYTES;
-
-  static final int UNDO_LOG = PREFETCH_LIST + 10 * LIST_BYTES;
-  static final int UNDO_ENTRY_BYTES = 16;
+  /** The ranks whose leaves are split next. */
+  static final int SPLIT_LIST = PREFETCH_LIST + 2 * LIST_BYTES;
 
   /** The most changes of orders in a batch: each step's makers, its target and its own order. */
   static final int MAX_BATCH_CHANGES = MAX_STEPS_PER_ROUND * (MAX_EVENTS_PER_CALL + 1);
 
+  /** The entries of {@link RemovalLog}. */
+  static final int REMOVALS = SPLIT_LIST + 5 * LIST_BYTES;
+
   /** The ring of {@link PriceTotals}. */
-  static final int DIRTY_RING = UNDO_LOG + MAX_BATCH_CHANGES * UNDO_ENTRY_BYTES;
+  static final int DIRTY_RING = REMOVALS + MAX_BATCH_CHANGES * ITEM_BYTES + LIST_BYTES;
 
-  static final int NURSERY = (DIRTY_RING + PriceTotals.RING_BYTES + 255) & -256;
-  static final int NURSERY_BYTES = 16_384 * ORDER_BYTES;
+  /** The price of each order of the nursery, which has it before it needs a node. */
+  static final int NURSERY_PRICES = DIRTY_RING + PriceTotals.RING_BYTES;
 
-  /** The gap takes the vector stores that pass the nursery's end. */
-  static final int TABLE = NURSERY + NURSERY_BYTES + 8 * ORDER_BYTES;
+  static final int NURSERY = (NURSERY_PRICES + NURSERY_ORDERS * Integer.BYTES + 255) & -256;
+  static final int NURSERY_BYTES = NURSERY_ORDERS * ORDER_BYTES;
+  static final int TABLE = NURSERY + NURSERY_BYTES;
 
-  final long tableEnd;
   final long firstDynamicPage;
   final long pagesEnd;
-  final long firmLinks;
+  final long nodeOrigin;
   final long sizeBytes;
 
   Layout(int capacity) {
-    tableEnd = TABLE + OrderTable.getSizeBytes(capacity);
+    long tableEnd = TABLE + OrderTable.getSizeBytes(capacity);
     firstDynamicPage = BitUtil.align(tableEnd, PriceTrie.PAGE_BYTES);
     pagesEnd = firstDynamicPage + PricePages.getMaxPageCount(capacity) * PriceTrie.PAGE_BYTES;
     long headerBytes = pagesEnd / PriceTrie.PAGE_BYTES * PriceTrie.HEADER_BYTES;
-    long firstLinks = BitUtil.align(pagesEnd + headerBytes, 64);
-    firmLinks = firstLinks - (NURSERY >>> FirmTable.LINKS_SHIFT);
-    sizeBytes = firmLinks + (tableEnd >>> FirmTable.LINKS_SHIFT);
+    long firstNode = BitUtil.align(pagesEnd + headerBytes, 64);
+    nodeOrigin = firstNode - NURSERY / ORDER_BYTES * NODE_BYTES;
+    sizeBytes = nodeOrigin + tableEnd / ORDER_BYTES * NODE_BYTES;
   }
 }

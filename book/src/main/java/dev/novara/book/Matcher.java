@@ -26,12 +26,14 @@ final class Matcher {
     EXPIRING
   }
 
+  private final long base;
+  private final PriceBand band;
   private final OrderSearch search;
+  private final OrderLinker linker;
   private final OrderStore store;
   private final int capacity;
   private final FillCheck fillCheck;
   private final EventBatch events;
-  private final VenueControls controls;
 
   private Phase phase = Phase.IDLE;
   private long step;
@@ -55,16 +57,20 @@ final class Matcher {
   private long closeCursor;
 
   Matcher(
+      long base,
       OrderSearch search,
+      OrderLinker linker,
       OrderStore store,
       int capacity,
       EventBatch events,
-      VenueControls controls) {
+      PriceBand band) {
     this.search = search;
+    this.linker = linker;
     this.store = store;
     this.capacity = capacity;
     this.events = events;
-    this.controls = controls;
+    this.base = base;
+    this.band = band;
     fillCheck = new FillCheck(search);
   }
 
@@ -112,6 +118,10 @@ final class Matcher {
       return ResultCode.WOULD_CROSS;
     }
     if (type == OrderType.FOK) {
+      if (preventsSelfTrade) {
+        linker.requireAllLinks();
+      }
+      linker.requireTotals(side ^ OrderFlags.SELL, maxMakerRank);
       fillCheck.start(firm, maxMakerRank, quantity, preventsSelfTrade, maker);
       return checkFill();
     }
@@ -121,12 +131,14 @@ final class Matcher {
   /** Cancels the firm's resting orders by ascending id, and returns the result code. */
   int startMassCancel(long step, int firm, long orderId) {
     setRequest(step, firm, orderId);
+    linker.requireAllLinks();
     return cancelFirmOrders();
   }
 
   /** Cancels all day orders, each as a mass cancel of its firm would, and returns the code. */
   int startClose(long step) {
     setRequest(step, 0, 0);
+    linker.requireAllLinks();
     closeCursor = search.findFirstOfFirm(firm);
     return expireDayOrders();
   }
@@ -157,11 +169,11 @@ final class Matcher {
   }
 
   private long selectIfCrossed(long order) {
-    return search.getRank(order) <= maxMakerRank ? order : NULL;
+    return order != NULL && Orders.getQueuedRank(base, order) <= maxMakerRank ? order : NULL;
   }
 
   private long findMaker() {
-    return selectIfCrossed(search.findBestOrder(side ^ OrderFlags.SELL));
+    return selectIfCrossed(linker.findBestOrder(side ^ OrderFlags.SELL));
   }
 
   private int checkFill() {
@@ -179,26 +191,26 @@ final class Matcher {
         : ResultCode.ACCEPTED;
   }
 
-  /** Trades from the crossed order {@code firstMaker} onward. */
-  private int trade(long firstMaker, int budget) {
-    for (long maker = firstMaker; maker != NULL; ) {
+  /** Trades from the crossed order {@code maker} onward. */
+  private int trade(long maker, int budget) {
+    long base = this.base;
+    for (;
+        maker != NULL;
+        maker = selectIfCrossed(linker.findNextBestOrder(side ^ OrderFlags.SELL, maker))) {
       if (budget-- <= 0) {
         return suspend(Phase.TRADING);
       }
-      long leaf = search.getLeaf(maker);
-      if (preventsSelfTrade && search.getFirm(maker) == firm) {
+      if (preventsSelfTrade && Orders.getFirm(base, maker) == firm) {
         cancelMaker(maker);
-      } else {
-        int quantity = Math.min(search.getQuantity(maker), remainingQuantity);
-        takeQuantity(EventBatch.TRADE, maker, quantity);
-        controls.getBand().recordTrade(search.getPrice(maker));
-        tradedQuantity += quantity;
-        remainingQuantity -= quantity;
-        if (remainingQuantity == 0) {
-          return ResultCode.FILLED;
-        }
+        continue;
       }
-      maker = selectIfCrossed(search.findOrderInLeaves(leaf, 0));
+      int quantity = Math.min(Orders.getQuantity(base, maker), remainingQuantity);
+      band.recordTrade(takeQuantity(EventBatch.TRADE, maker, quantity));
+      tradedQuantity += quantity;
+      remainingQuantity -= quantity;
+      if (remainingQuantity == 0) {
+        return ResultCode.FILLED;
+      }
     }
     return finishOrder();
   }
@@ -246,19 +258,25 @@ final class Matcher {
     takeQuantity(EventBatch.CANCEL, maker, search.getQuantity(maker));
   }
 
-  private void takeQuantity(int kind, long maker, int quantity) {
+  /** Returns the maker's price. */
+  private int takeQuantity(int kind, long maker, int quantity) {
+    long base = this.base;
+    int rank = (int) Orders.getQueuedRank(base, maker);
+    int price = PriceTrie.toPrice(rank);
+    int makerFirm = Orders.getFirm(base, maker);
     workUnits++;
     events.add(
         kind,
         step,
         firm,
         orderId,
-        search.getFirm(maker),
-        search.getId(maker),
-        search.getSide(maker),
-        search.getPrice(maker),
+        makerFirm,
+        Orders.getId(base, maker),
+        rank >>> 31,
+        price,
         quantity);
     store.takeQuantity(maker, quantity);
+    return price;
   }
 
   private int suspend(Phase nextPhase) {

@@ -16,20 +16,38 @@ import static dev.novara.book.Layout.NURSERY_INDEX_BITS;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.SURVIVOR_LIST;
+import static dev.novara.book.Layout.TABLE;
 
 import java.util.random.RandomGenerator;
 
 /**
  * The young generation: a ring of the newest order records, with a chained hash index from which
- * nothing is deleted. A stale index entry refers to a record with another key or without a firm.
+ * nothing is deleted. A <i>position</i> is a count of bytes that grows with each lap of the ring.
  */
 final class Nursery {
-  /** The oldest records are scanned for survivors in blocks of this size. */
-  static final int BLOCK_BYTES = 8 * ORDER_BYTES;
+  /** A scan is fastest for a multiple of this size. */
+  static final int SCAN_BLOCK_BYTES = 4 * ORDER_BYTES;
 
   private static final int MAX_PARTIAL_QUOTIENT = 16;
 
-  private Nursery() {}
+  private final long base;
+
+  /** The records before it are dead or promoted. */
+  private long promotionPosition;
+
+  /** The position of {@link #firstOrder}. */
+  private long committedPosition;
+
+  // The new orders of the uncommitted batch, which are contiguous.
+  private long firstOrder;
+  private long endOrder;
+
+  /** The first record of the step that is being applied, or of a later one. */
+  private long stepOrder;
+
+  Nursery(long base) {
+    this.base = base;
+  }
 
   /**
    * Returns a random odd multiplier whose continued fraction starts with small terms. A firm's
@@ -60,48 +78,120 @@ final class Nursery {
     return getUnsignedShort(base, offset) * 8 + NURSERY;
   }
 
-  /** Returns the record with firm and key, or NULL. {@code end} follows the newest record. */
-  static long findOrder(long base, long firm, long key, long end) {
-    long indexEntry = getIndexEntry(key);
-    long order = getOrder(base, indexEntry);
-    long previousAge = -1;
-    while (OrderTable.compareKey(base, order, firm, key) != 0) {
-      long age = (end - ORDER_BYTES - order) & (NURSERY_BYTES - 1);
-      if (getIndexEntry(getLong(base, order + KEY)) != indexEntry || age <= previousAge) {
-        return NULL;
-      }
-      previousAge = age;
-      order = getOrder(base, order + CHAIN);
-    }
-    return order;
+  /** Returns the end of the contiguous records from {@code position} on that one scan may take. */
+  static long getScanEnd(long position, long endPosition) {
+    long lapEnd = (position | (NURSERY_BYTES - 1)) + 1;
+    long maxEnd = position + Maintenance.CHUNK_ITEMS * ORDER_BYTES;
+    return Math.min(endPosition, Math.min(lapEnd, maxEnd));
   }
 
-  /** Removes {@code order}, which must be the newest, from the index. */
-  static void removeNewestOrder(long base, long order) {
-    long indexEntry = getIndexEntry(getLong(base, order + KEY));
-    putShort(base, indexEntry, getUnsignedShort(base, order + CHAIN));
-  }
-
-  /** Lists the live orders between two monotonic byte positions, and returns their count. */
+  /** Lists the live orders up to a result of {@link #getScanEnd}, and returns the list's size. */
   static long runSurvivorPass(long base, long startPosition, long endPosition) {
     long count = 0;
-    for (long position = startPosition; position != endPosition; position += BLOCK_BYTES) {
-      long order = NURSERY + (position & (NURSERY_BYTES - 1));
-      count = appendLiveOrders(base, order, count);
-      count = appendLiveOrders(base, order + 4 * ORDER_BYTES, count);
+    long order = NURSERY + (startPosition & (NURSERY_BYTES - 1));
+    long end = order + (endPosition - startPosition);
+    for (; order + SCAN_BLOCK_BYTES <= end; order += SCAN_BLOCK_BYTES) {
+      count = appendIfLive(base, order, 0, count);
+      count = appendIfLive(base, order, ORDER_BYTES, count);
+      count = appendIfLive(base, order, 2 * ORDER_BYTES, count);
+      count = appendIfLive(base, order, 3 * ORDER_BYTES, count);
     }
-    return count;
+    for (; order != end; order += ORDER_BYTES) {
+      count = appendIfLive(base, order, 0, count);
+    }
+    return count * ITEM_BYTES;
   }
 
-  private static long appendLiveOrders(long base, long order, long count) {
-    count = appendIfLive(base, order, count);
-    count = appendIfLive(base, order + ORDER_BYTES, count);
-    count = appendIfLive(base, order + 2 * ORDER_BYTES, count);
-    return appendIfLive(base, order + 3 * ORDER_BYTES, count);
+  private static long appendIfLive(long base, long block, int offset, long count) {
+    putLong(base, count * ITEM_BYTES + SURVIVOR_LIST, block + offset);
+    return count + (-getUnsignedInt(base + block, offset + QUANTITY) >>> 63);
   }
 
-  private static long appendIfLive(long base, long order, long count) {
-    putLong(base, count * ITEM_BYTES + SURVIVOR_LIST, order);
-    return count + (-getUnsignedInt(base, order + QUANTITY) >>> 63);
+  void initialize() {
+    promotionPosition = 0;
+    committedPosition = 0;
+    reserveOrders(0);
+  }
+
+  long getFirstOrder() {
+    return firstOrder;
+  }
+
+  long getEndOrder() {
+    return endOrder;
+  }
+
+  long getStepOrder() {
+    return stepOrder;
+  }
+
+  void setStepOrder(long order) {
+    stepOrder = order;
+  }
+
+  long getCommittedPosition() {
+    return committedPosition;
+  }
+
+  long getStepPosition() {
+    return committedPosition + (stepOrder - firstOrder);
+  }
+
+  long getPromotionPosition() {
+    return promotionPosition;
+  }
+
+  void setPromotionPosition(long position) {
+    promotionPosition = position;
+  }
+
+  /** Wraps around early if necessary, so that the batch's new orders are contiguous. */
+  void reserveOrders(long sizeBytes) {
+    firstOrder = NURSERY + (committedPosition & (NURSERY_BYTES - 1));
+    if (firstOrder + sizeBytes > TABLE) {
+      // No lookup may find the keys of the previous lap.
+      for (; firstOrder != TABLE; firstOrder += ORDER_BYTES) {
+        putLong(base, firstOrder + KEY, 0);
+        putLong(base, firstOrder + QUANTITY, 0);
+        committedPosition += ORDER_BYTES;
+      }
+      firstOrder = NURSERY;
+    }
+    endOrder = firstOrder + sizeBytes;
+    stepOrder = endOrder;
+  }
+
+  /** Removes the batch's newest order from the ring and from the index. */
+  void removeNewestOrder() {
+    endOrder -= ORDER_BYTES;
+    stepOrder = Math.min(stepOrder, endOrder);
+    long indexEntry = getIndexEntry(getLong(base, endOrder + KEY));
+    putShort(base, indexEntry, getUnsignedShort(base, endOrder + CHAIN));
+  }
+
+  void commit() {
+    committedPosition += endOrder - firstOrder;
+    firstOrder = endOrder;
+  }
+
+  /**
+   * Returns the newest unpromoted record with {@code firm} and {@code key}, or NULL. If that is
+   * dead, the table has no live order with them either.
+   */
+  long findRecord(int firm, long key) {
+    long usedBytes = committedPosition + (endOrder - firstOrder) - promotionPosition;
+    long indexEntry = getIndexEntry(key);
+    long previousAge = -1;
+    for (long order = getOrder(base, indexEntry); ; order = getOrder(base, order + CHAIN)) {
+      long age = (endOrder - ORDER_BYTES - order) & (NURSERY_BYTES - 1);
+      long orderKey = getLong(base, order + KEY);
+      if (age <= previousAge || age >= usedBytes || getIndexEntry(orderKey) != indexEntry) {
+        return NULL;
+      }
+      if (orderKey == key && Orders.getFirm(base, order) == firm) {
+        return order;
+      }
+      previousAge = age;
+    }
   }
 }

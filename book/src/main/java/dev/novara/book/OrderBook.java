@@ -44,9 +44,15 @@ public final class OrderBook implements AutoCloseable {
   private final Layout layout;
   private final BookMemory memory;
   private final long base;
+  private final long hashSeed;
   private final StepRecords records;
   private final PricePages pages;
   private final OrderSearch search;
+  private final Nursery nursery;
+  private final RemovalLog removals;
+  private final OrderLinker linker;
+  private final LinkPolicy linkPolicy;
+  private final Maintenance maintenance;
   private final OrderStore store;
   private final PassiveLimits passiveLimits;
   private final Matcher matcher;
@@ -74,7 +80,12 @@ public final class OrderBook implements AutoCloseable {
   }
 
   OrderBook(VenueSettings settings, long hashSeed) {
+    this(settings, hashSeed, LinkPolicy.Parameters.DEFAULT);
+  }
+
+  OrderBook(VenueSettings settings, long hashSeed, LinkPolicy.Parameters linkParameters) {
     this.settings = settings;
+    this.hashSeed = hashSeed;
     int capacity = settings.bookCapacity();
     controls = new VenueControls(settings);
     layout = new Layout(capacity);
@@ -84,14 +95,33 @@ public final class OrderBook implements AutoCloseable {
     batchEvents = new EventBatch(getMaxEventsPerRound(settings));
     var table = new OrderTable(base, capacity);
     pages = new PricePages(base, layout, capacity);
-    search = new OrderSearch(base, table, hashSeed);
-    store = new OrderStore(base, table, search, pages);
+    var prefetcher = new Prefetcher(base);
+    warmer = new YoungMemoryWarmer(base);
+    search = new OrderSearch(base);
+    nursery = new Nursery(base);
+    removals = new RemovalLog(base);
+    linker = new OrderLinker(base, nursery, table, removals, search, pages, prefetcher);
+    linkPolicy = new LinkPolicy(base, nursery, linker, linkParameters);
+    maintenance = new Maintenance(base, nursery, table, removals, linker, pages, prefetcher);
     passiveLimits = new PassiveLimits(base, controls);
-    matcher = new Matcher(search, store, capacity, batchEvents, controls);
-    var rules = new StepRules(base, search, store, matcher, controls, passiveLimits);
-    batch = new Batch(base, table, search, store, passiveLimits, rules, matcher);
-    warmer = new YoungMemoryWarmer(base, layout);
-    snapshot = new BookSnapshot(base, settings, controls, search, store, table);
+    store = new OrderStore(base, nursery, removals, passiveLimits);
+    matcher = new Matcher(base, search, linker, store, capacity, batchEvents, controls.getBand());
+    var rules = new StepRules(base, search, linker, store, matcher, controls, passiveLimits);
+    batch =
+        new Batch(
+            base,
+            nursery,
+            table,
+            removals,
+            store,
+            linker,
+            passiveLimits,
+            rules,
+            matcher,
+            prefetcher);
+    snapshot =
+        new BookSnapshot(
+            base, settings, controls, search, store, table, linker, pages, passiveLimits);
     memory.clear(Layout.OPERATIONS, Layout.NURSERY);
     BatchDecoder.initializeTable(base);
     reset();
@@ -181,8 +211,8 @@ public final class OrderBook implements AutoCloseable {
     // A branch would be mispredicted for every other step.
     int acceptedSign = StepRecords.getResultCode(record) - ResultCode.DUPLICATE_ID;
     int removalMask = (acceptedSign & -(int) (StepRecords.getDetail(record) >>> 32)) >> 31;
-    int rank = (int) search.getRank(batch.getTarget(record) & removalMask);
-    return ((rank & Integer.MIN_VALUE) | PriceTrie.toPrice(rank)) & removalMask;
+    long target = BatchPasses.getTarget(base, record) & removalMask;
+    return (Orders.getSide(base, target) << 31 | Orders.getPrice(base, target)) & removalMask;
   }
 
   /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */
@@ -212,15 +242,22 @@ public final class OrderBook implements AutoCloseable {
       throw new IllegalStateException("resume requires a commit of step " + getLastStep());
     }
     boolean isComplete = matcher.resume();
+    if (isComplete) {
+      nursery.setStepOrder(nursery.getEndOrder());
+    }
     commit();
     return isComplete;
   }
 
   /** Makes the steps since the last commit permanent. Without any, it does maintenance ahead. */
   public void commit() {
-    batch.commit();
+    long orderBytes = nursery.getEndOrder() - nursery.getFirstOrder();
+    nursery.commit();
+    removals.commit();
     controls.commit();
-    passiveLimits.refresh();
+    passiveLimits.commit();
+    linkPolicy.linkOrders(appliedCount, orderBytes);
+    maintenance.maintainIfDue(appliedCount, !isPending());
     committedStep += appliedCount;
     appliedCount = 0;
   }
@@ -238,7 +275,8 @@ public final class OrderBook implements AutoCloseable {
     matcher.abort();
     controls.rollback();
     batch.rollBack();
-    passiveLimits.refresh();
+    passiveLimits.rollBack();
+    maintenance.maintainIfDue(appliedCount, true);
     appliedCount = 0;
   }
 
@@ -276,6 +314,7 @@ public final class OrderBook implements AutoCloseable {
       records.copyFromWords(steps.getWords(), start, count);
       int stepCount = applyBatch(count, Integer.MAX_VALUE);
       if (listener != null) {
+        batch.prefetchTargetNodes();
         listener.onBatch(start, stepCount);
       }
       start += stepCount;
@@ -299,7 +338,7 @@ public final class OrderBook implements AutoCloseable {
 
   /** Loads a few of the lines that the next requests probably need. It changes nothing. */
   public void warmCaches() {
-    warmer.loadNextLines(batch.getAllocationPosition());
+    warmer.loadNextLines(nursery.getCommittedPosition());
   }
 
   public int getRestingOrderCount() {
@@ -311,7 +350,10 @@ public final class OrderBook implements AutoCloseable {
     return controls.hasFirm(firm) ? FirmTable.getLastId(base, FirmTable.getRecord(firm)) : 0;
   }
 
-  /** Returns the greatest id of the firm's resting orders, or 0 if it has none. */
+  /**
+   * Returns the greatest id of the firm's resting orders, or 0 if it has none. After long batches
+   * it ignores up to 16,384 of the book's newest orders, so that it takes constant time.
+   */
   public long getNewestOrderId(int firm) {
     long order = search.findLastOfFirm(Objects.checkIndex(firm, Limits.MAX_FIRMS));
     return order == Layout.NULL ? 0 : search.getId(order);
@@ -319,7 +361,7 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns the best price of {@code side}, or 0 if it has no order. */
   public int getBestPrice(int side) {
-    return search.getPrice(search.findBestOrder(side));
+    return search.getPrice(linker.findBestOrder(side));
   }
 
   /** Returns the center of the price band, or 0 if no trade has followed its setting. */
@@ -339,6 +381,7 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns the next levels with a worse price than {@code afterPrice}, or the best if it is 0. */
   public List<PriceLevel> getDepth(int side, int afterPrice, int maxLevelCount) {
+    linkAllOrders();
     return BookQueries.getDepth(search, side, afterPrice, maxLevelCount);
   }
 
@@ -352,12 +395,14 @@ public final class OrderBook implements AutoCloseable {
    * If that order does not rest, the search starts at the firm's oldest order.
    */
   public List<RestingOrder> getOpenOrders(int firm, long afterOrderId, int maxCount) {
-    return BookQueries.getOpenOrders(
-        search, Objects.checkIndex(firm, Limits.MAX_FIRMS), afterOrderId, maxCount);
+    linkAllOrders();
+    long afterOrder = findOrder(Objects.checkIndex(firm, Limits.MAX_FIRMS), afterOrderId);
+    return BookQueries.getOpenOrders(search, firm, afterOrderId, afterOrder, maxCount);
   }
 
   /** Returns a non-cryptographic hash of the last step, ids, controls and orders by priority. */
   public long computeStateHash() {
+    linkAllOrders();
     return BookQueries.computeStateHash(base, search, controls, getLastStep())
         ^ controls.computeHash();
   }
@@ -385,7 +430,7 @@ public final class OrderBook implements AutoCloseable {
     copy.copyRange(memory, 0, pages.getTouchedEnd());
     copy.copyRange(memory, layout.pagesEnd, layout.sizeBytes);
     long copyBase = copy.getBaseAddress();
-    OrderSearch copySearch = search.createCopy(copyBase, new OrderTable(copyBase, capacity));
+    OrderSearch copySearch = new OrderSearch(copyBase);
     return new SnapshotEncoder(copyBase, copySearch, firms, output, copy);
   }
 
@@ -414,18 +459,21 @@ public final class OrderBook implements AutoCloseable {
   public void reset() {
     memory.clear(0, Layout.OPERATIONS);
     memory.clear(Layout.NURSERY, layout.sizeBytes);
-    BookMemory.putInt(base, Layout.FIRM_LINKS, layout.firmLinks);
+    BookMemory.putLong(base, Layout.NODE_ORIGIN, layout.nodeOrigin);
     FirmTable.initialize(base, settings.firmCount());
     pages.initialize();
-    search.initialize();
+    Orders.chooseMultipliers(base, hashSeed);
     store.initialize();
-    batch.initialize();
+    nursery.initialize();
+    removals.clearEntries();
+    linker.initialize();
+    linkPolicy.initialize();
     controls.reset();
     matcher.abort();
     batchEvents.setCount(0);
     committedStep = 0;
     appliedCount = 0;
-    passiveLimits.invalidateAll();
+    passiveLimits.initialize();
     commit();
   }
 
@@ -438,8 +486,24 @@ public final class OrderBook implements AutoCloseable {
     return search;
   }
 
+  /** Returns the firm's live order with {@code id}, or NULL. */
+  long findOrder(int firm, long id) {
+    long order = batch.findRecord(firm, id);
+    return search.getQuantity(order) == 0 ? Layout.NULL : order;
+  }
+
+  OrderLinker getLinker() {
+    return linker;
+  }
+
   int getPageCount() {
     return pages.getUsedCount();
+  }
+
+  /** Prepares a traversal of all orders or totals. */
+  private void linkAllOrders() {
+    linker.linkAllOrders();
+    removals.subtractTombstones();
   }
 
   private int[] writeSnapshotHeader(OutputStream output) throws IOException {
@@ -447,6 +511,7 @@ public final class OrderBook implements AutoCloseable {
       throw new IllegalStateException(
           "cannot write a snapshot while step " + getLastStep() + " is pending");
     }
+    linkAllOrders();
     return snapshot.writeHeader(getLastStep(), output);
   }
 

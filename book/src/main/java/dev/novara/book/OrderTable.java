@@ -10,31 +10,29 @@ import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
 import static dev.novara.book.Layout.CHAIN;
+import static dev.novara.book.Layout.FIRM_MASK;
 import static dev.novara.book.Layout.FIRM_MULTIPLIER;
 import static dev.novara.book.Layout.ID_MULTIPLIER;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
-import static dev.novara.book.Layout.LEAF;
-import static dev.novara.book.Layout.MISS_LIST;
-import static dev.novara.book.Layout.NEXT;
-import static dev.novara.book.Layout.NO_FIRM;
+import static dev.novara.book.Layout.LISTED_BIT;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
 import static dev.novara.book.Layout.PREFETCH_LIST;
-import static dev.novara.book.Layout.PREVIOUS;
 import static dev.novara.book.Layout.QUANTITY;
-import static dev.novara.book.Layout.RANK;
+import static dev.novara.book.Layout.QUEUED_BIT;
+import static dev.novara.book.Layout.QUEUED_SHIFT;
 import static dev.novara.book.Layout.SURVIVOR_LIST;
 import static dev.novara.book.Layout.TABLE;
 import static dev.novara.book.Layout.TARGETS;
-import static dev.novara.book.Layout.TARGET_FIRMS;
+import static dev.novara.book.Layout.TARGET_BUCKETS;
 import static dev.novara.book.Layout.TARGET_KEYS;
 
 /**
- * The old generation: a hash table whose buckets hold four order records each. A full bucket
- * overflows into the next and counts those orders, so a record never moves and a deletion leaves no
- * marker.
+ * The old generation: a hash table whose buckets are cache lines of four order records. A full
+ * bucket overflows into the next and counts those orders, so a record never moves and a deletion
+ * leaves no marker.
  */
 final class OrderTable {
   private static final int BUCKET_MULTIPLIER = 0x9E37_79B9;
@@ -51,7 +49,7 @@ final class OrderTable {
     bucketCount = getSizeBytes(capacity) / BUCKET_BYTES;
   }
 
-  /** Two slots for each order, and for each tombstone of a batch. */
+  /** Two slots for each order, so that all can be tombstones while as many others are live. */
   static long getSizeBytes(int capacity) {
     long recordCount = (long) capacity + Math.min(capacity, OrderBook.MAX_STEPS_PER_ROUND);
     return (recordCount / 2 + 1) * BUCKET_BYTES;
@@ -61,22 +59,12 @@ final class OrderTable {
     return id * getLong(base, ID_MULTIPLIER) + firm * getLong(base, FIRM_MULTIPLIER);
   }
 
-  /** Returns 0 if and only if {@code order} has {@code firm} and {@code key}. */
-  static long compareKey(long base, long order, long firm, long key) {
-    return (getLong(base, order + KEY) ^ key)
-        | ((getUnsignedShort(base, order + OWNER) ^ firm) & NO_FIRM);
-  }
-
-  static boolean isDisplaced(long base, long order) {
-    return (getUnsignedByte(base, order + CHAIN) & DISPLACED) != 0;
-  }
-
-  /** Returns the record with {@code firm} and {@code key}, which can be a tombstone, or NULL. */
-  long findOrder(long firm, long key) {
+  /** Returns the live order with {@code firm} and {@code key}, or NULL. */
+  long findOrder(int firm, long key) {
     long bucket = getHomeBucket(key);
     for (long probeCount = 0; probeCount != bucketCount; probeCount++) {
       for (long order = bucket; order != bucket + BUCKET_BYTES; order += ORDER_BYTES) {
-        if (compareKey(base, order, firm, key) == 0) {
+        if (getLong(base, order + KEY) == key && Orders.isLiveOrderOf(base, order, firm)) {
           return order;
         }
       }
@@ -88,130 +76,115 @@ final class OrderTable {
     return NULL;
   }
 
-  /** Appends the lines of each miss's bucket to the prefetch list, and returns its size. */
-  long runMissListingPass(long missBytes, long prefetchBytes) {
+  /** Loads the bucket of each miss with few instructions, so that all cache misses overlap. */
+  int runBucketPass(long lastItem, long missBits) {
     long base = this.base;
-    for (long item = 0; item != missBytes; item += ITEM_BYTES) {
-      long key = getLong(base, getUnsignedInt(base, item + MISS_LIST) + TARGET_KEYS);
-      long bucket = getHomeBucket(key);
-      putInt(base, item + MISS_LIST + 4, bucket);
-      prefetchBytes = listBucketLines(base, bucket, prefetchBytes);
+    long bucketCount = this.bucketCount;
+    int sum = 0;
+    for (; missBits != 0; missBits &= missBits - 1) {
+      long item = lastItem - (long) Long.numberOfTrailingZeros(missBits) * ITEM_BYTES;
+      long bucket = computeHomeBucket(getLong(base, item + TARGET_KEYS), bucketCount);
+      putInt(base, item + TARGET_BUCKETS, bucket);
+      sum += getInt(base, bucket);
     }
-    return prefetchBytes;
+    return sum;
   }
 
   /**
-   * Sets each missed target to its record in the home bucket or second in its nursery chain, or to
-   * NULL.
+   * Sets each missed target to a record with its key in the home bucket or second in its nursery
+   * chain, or to NULL.
    */
-  void runLookupPass(long missBytes) {
-    long base = this.base;
-    for (long item = 0; item != missBytes; item += ITEM_BYTES) {
-      long removeItem = getUnsignedInt(base, item + MISS_LIST);
-      long bucket = getUnsignedInt(base, item + MISS_LIST + 4);
-      long key = getLong(base, removeItem + TARGET_KEYS);
+  static void runLookupPass(long base, long lastItem, long missBits) {
+    for (; missBits != 0; missBits &= missBits - 1) {
+      long item = lastItem - (long) Long.numberOfTrailingZeros(missBits) * ITEM_BYTES;
+      long bucket = getUnsignedInt(base, item + TARGET_BUCKETS);
+      long key = getLong(base, item + TARGET_KEYS);
       long slot =
           countZero(getLong(base, bucket + ORDER_BYTES + KEY) ^ key)
               | countZero(getLong(base, bucket + 2 * ORDER_BYTES + KEY) ^ key) * 2
               | countZero(getLong(base, bucket + 3 * ORDER_BYTES + KEY) ^ key) * 3;
       long order = bucket + slot * ORDER_BYTES;
-      long second = Nursery.getOrder(base, getUnsignedInt(base, removeItem + TARGETS) + CHAIN);
+      long second = Nursery.getOrder(base, getUnsignedInt(base, item + TARGETS) + CHAIN);
       order += (second - order) & -countZero(getLong(base, second + KEY) ^ key);
-      long firm = getUnsignedShort(base, removeItem + TARGET_FIRMS);
-      long foundMask = -countZero(compareKey(base, order, firm, key));
-      putInt(base, removeItem + TARGETS, order & foundMask);
+      putInt(base, item + TARGETS, order & -countZero(getLong(base, order + KEY) ^ key));
     }
   }
 
-  /** Writes each survivor's bucket and predecessors to the prefetch list, and returns its size. */
-  long runSurvivorListingPass(long survivorBytes) {
+  /** Notes each survivor's bucket, appends it to the prefetch list, and returns that one's size. */
+  long runSurvivorListingPass(long survivorBytes, long prefetchBytes) {
     long base = this.base;
-    long prefetchBytes = 0;
+    long bucketCount = this.bucketCount;
     for (long item = 0; item != survivorBytes; item += ITEM_BYTES) {
       long order = getUnsignedInt(base, item + SURVIVOR_LIST);
-      long bucket = getHomeBucket(getLong(base, order + KEY));
+      long bucket = computeHomeBucket(getLong(base, order + KEY), bucketCount);
       putInt(base, item + SURVIVOR_LIST + 4, bucket);
-      putInt(base, prefetchBytes + PREFETCH_LIST, getInt(base, order + PREVIOUS));
-      long firmPrevious = getUnsignedInt(base, FirmTable.getLinks(base, order) + PREVIOUS);
-      putInt(base, prefetchBytes + PREFETCH_LIST + 4, firmPrevious);
-      prefetchBytes = listBucketLines(base, bucket, prefetchBytes + 2 * Integer.BYTES);
+      putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
+      prefetchBytes += Integer.BYTES;
     }
     return prefetchBytes;
   }
 
-  /** Moves the listed survivors that are still live into the table, at their list positions. */
-  void runPromotionPass(long survivorBytes) {
-    long base = this.base;
-    for (long item = 0; item != survivorBytes; item += ITEM_BYTES) {
-      long source = getUnsignedInt(base, item + SURVIVOR_LIST);
-      if (getInt(base, source + QUANTITY) == 0) {
-        continue;
-      }
-      long order = claimSlot(getUnsignedInt(base, item + SURVIVOR_LIST + 4));
-      putLong(base, order + RANK, getLong(base, source + RANK));
-      putLong(base, order + KEY, getLong(base, source + KEY));
-      putShort(base, order + OWNER, getUnsignedShort(base, source + OWNER));
-      putInt(base, order + LEAF, getInt(base, source + LEAF));
-      moveLinks(base, source, order);
-      moveLinks(base, FirmTable.getLinks(base, source), FirmTable.getLinks(base, order));
-      putInt(base, source + QUANTITY, 0);
-      putShort(base, source + OWNER, NO_FIRM);
-    }
-  }
-
-  /** Returns the first free record from the home {@code bucket} on. The caller must link it. */
-  long claimSlot(long bucket) {
+  /** Fills the first free record from the home {@code bucket} on. The caller links its node. */
+  long addOrder(long bucket, long key, int quantity, long owner) {
     long base = this.base;
     long slot = findFreeSlot(base, bucket);
-    if (slot == BUCKET_SLOTS) {
-      do {
-        putShort(base, bucket + CHAIN, getUnsignedShort(base, bucket + CHAIN) + ONE_OVERFLOW);
-        bucket = getNextBucket(bucket);
-        slot = findFreeSlot(base, bucket);
-      } while (slot == BUCKET_SLOTS);
-      long field = bucket + slot * ORDER_BYTES + CHAIN;
-      putShort(base, field, getUnsignedShort(base, field) | DISPLACED);
-    }
-    return bucket + slot * ORDER_BYTES;
+    long order = slot == BUCKET_SLOTS ? claimDisplacedRecord(bucket) : bucket + slot * ORDER_BYTES;
+    putLong(base, order + KEY, key);
+    putInt(base, order + QUANTITY, quantity);
+    putShort(base, order + OWNER, owner | LISTED_BIT | QUEUED_BIT);
+    return order;
   }
 
-  /** Adds {@code delta} (1 or -1) to the overflow counts and the flag of a displaced order. */
-  void updateDisplacement(long order, long delta) {
-    long bucket = getHomeBucket(getLong(base, order + KEY));
-    if (order < TABLE || bucket == (order & -BUCKET_BYTES)) {
-      return;
+  /** Frees a dead record of either generation. One of the nursery keeps its firm, for lookups. */
+  void freeRecord(long order) {
+    long base = this.base;
+    long tableMask = ~((order - TABLE) >> 63);
+    putShort(base, order + OWNER, Orders.getOwner(base, order) & FIRM_MASK & ~tableMask);
+    // A chain entry of the nursery is even.
+    if ((getUnsignedByte(base, order + CHAIN) & DISPLACED) != 0) {
+      releaseDisplacedRecord(order);
     }
-    for (; bucket != (order & -BUCKET_BYTES); bucket = getNextBucket(bucket)) {
-      putShort(base, bucket + CHAIN, getUnsignedShort(base, bucket + CHAIN) + delta * ONE_OVERFLOW);
-    }
-    putShort(base, order + CHAIN, getUnsignedShort(base, order + CHAIN) + delta * DISPLACED);
   }
 
   long getHomeBucket(long key) {
+    return computeHomeBucket(key, bucketCount);
+  }
+
+  private static long computeHomeBucket(long key, long bucketCount) {
     long hash = Integer.toUnsignedLong((int) (key ^ key >>> 32) * BUCKET_MULTIPLIER);
     return TABLE + ((hash * bucketCount) >>> 32) * BUCKET_BYTES;
   }
 
-  /** Appends the bucket's two lines and that of its firm links to the prefetch list. */
-  static long listBucketLines(long base, long bucket, long prefetchBytes) {
-    putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
-    putInt(base, prefetchBytes + PREFETCH_LIST + 4, bucket + 64);
-    putInt(base, prefetchBytes + PREFETCH_LIST + 8, FirmTable.getLinks(base, bucket));
-    return prefetchBytes + 3 * Integer.BYTES;
+  private long claimDisplacedRecord(long bucket) {
+    long slot;
+    do {
+      addToChainField(bucket, ONE_OVERFLOW);
+      bucket = getNextBucket(bucket);
+      slot = findFreeSlot(base, bucket);
+    } while (slot == BUCKET_SLOTS);
+    addToChainField(bucket + slot * ORDER_BYTES, DISPLACED);
+    return bucket + slot * ORDER_BYTES;
   }
 
-  private static void moveLinks(long base, long source, long destination) {
-    long previous = getUnsignedInt(base, source + PREVIOUS);
-    FirmTable.insertLinks(base, destination, previous, getUnsignedInt(base, source + NEXT));
+  private void releaseDisplacedRecord(long order) {
+    long bucket = getHomeBucket(getLong(base, order + KEY));
+    for (; bucket != (order & -BUCKET_BYTES); bucket = getNextBucket(bucket)) {
+      addToChainField(bucket, -ONE_OVERFLOW);
+    }
+    addToChainField(order, -DISPLACED);
+  }
+
+  private void addToChainField(long order, int delta) {
+    putShort(base, order + CHAIN, getUnsignedShort(base, order + CHAIN) + delta);
   }
 
   /** Returns the index of the bucket's first free slot, or 4, without a branch. */
   private static long findFreeSlot(long base, long bucket) {
-    long used0 = -getUnsignedInt(base, bucket + LEAF);
-    long used1 = used0 & -getUnsignedInt(base, bucket + ORDER_BYTES + LEAF);
-    long used2 = used1 & -getUnsignedInt(base, bucket + 2 * ORDER_BYTES + LEAF);
-    long used3 = used2 & -getUnsignedInt(base, bucket + 3 * ORDER_BYTES + LEAF);
-    return (used0 >>> 63) + (used1 >>> 63) + (used2 >>> 63) + (used3 >>> 63);
+    long used0 = Orders.getOwner(base, bucket) >>> QUEUED_SHIFT;
+    long used1 = used0 & Orders.getOwner(base, bucket + ORDER_BYTES) >>> QUEUED_SHIFT;
+    long used2 = used1 & Orders.getOwner(base, bucket + 2 * ORDER_BYTES) >>> QUEUED_SHIFT;
+    long used3 = used2 & Orders.getOwner(base, bucket + 3 * ORDER_BYTES) >>> QUEUED_SHIFT;
+    return used0 + used1 + used2 + used3;
   }
 
   private long getNextBucket(long bucket) {

@@ -1,17 +1,26 @@
 package dev.novara.book;
 
 import static dev.novara.book.BookMemory.getInt;
+import static dev.novara.book.BookMemory.getLong;
+import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.putInt;
-import static dev.novara.book.Layout.MIN_PASSIVE_PRICE;
-import static dev.novara.book.Layout.PASSIVE_PRICE_COUNT;
+import static dev.novara.book.BookMemory.putLong;
+import static dev.novara.book.Layout.BOUNDS;
+import static dev.novara.book.Layout.INTERVAL_BYTES;
+import static dev.novara.book.Layout.SIDE_INTERVALS;
+import static dev.novara.book.Layout.TAKER_INTERVAL;
+import static dev.novara.book.Layout.VENUE_INTERVAL;
+import static dev.novara.protocol.OrderFlags.BUY;
+import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.OrderFlags;
 
 /**
- * Keeps the copies of the {@link VenueControls} that the link pass checks. A control step is alone
- * in its batch, whose commit or rollback makes the copies again.
+ * Keeps what the decoder checks: copies of the {@link VenueControls}, and for each side the
+ * interval of the prices that are <i>passive</i>. Such a price is within all limits, and not beyond
+ * its side's <i>bound</i>, a rank that no order of the side precedes. So it crosses no order. A
+ * control step is alone in its batch, whose commit or rollback makes the copies again.
  */
 final class PassiveLimits {
   private final long base;
@@ -25,30 +34,81 @@ final class PassiveLimits {
   /** No order is rejected below this count of orders. */
   private int unreservedCapacity;
 
-  // The least ranks that the price band admits, and the reference price from which they follow.
-  private long minBuyRank;
-  private long minSellRank;
+  // The prices that the controls admit, and the reference price from which the edges follow.
+  private int minPrice;
+  private int maxPrice;
+  private int buyEdge;
+  private int sellEdge;
   private int referencePrice;
+
+  private long committedBounds;
 
   PassiveLimits(long base, VenueControls controls) {
     this.base = base;
     this.controls = controls;
   }
 
-  /** Returns whether an order is valid, and within all limits on its price and quantity. */
-  static boolean admitsOrder(long base, long firmRecord, int rank, int quantity) {
-    int price = PriceTrie.toPrice(rank);
-    int priceIndex = price - getInt(base, MIN_PASSIVE_PRICE);
-    return Integer.compareUnsigned(priceIndex, getInt(base, PASSIVE_PRICE_COUNT)) < 0
-        && FirmTable.admitsQuantity(base, firmRecord, price, quantity);
+  static boolean containsPrice(long base, long interval, int price) {
+    return Integer.compareUnsigned(price - getInt(base, interval), getInt(base, interval + 4)) < 0;
+  }
+
+  /** Returns 1 if the interval contains {@code price}, and otherwise 0, without a branch. */
+  static long countPrice(long base, long interval, int price) {
+    long index = Integer.toUnsignedLong(price - getInt(base, interval));
+    return (index - getUnsignedInt(base, interval + 4)) >>> 63;
+  }
+
+  static void setInterval(long base, long interval, long firstPrice, long lastPrice) {
+    putInt(base, interval, firstPrice);
+    putInt(base, interval + 4, Math.max(0, lastPrice - firstPrice + 1));
+  }
+
+  /** Returns the most aggressive price of {@code side} in the taker interval. */
+  static int getTakerLimit(long base, int side) {
+    return getInt(base, TAKER_INTERVAL) + ((getInt(base, TAKER_INTERVAL + 4) - 1) & (side - 1));
+  }
+
+  static long getBound(long base, int side) {
+    return getUnsignedInt(base, BOUNDS + (long) side * Integer.BYTES);
+  }
+
+  void initialize() {
+    setBound(PriceTrie.getWorstRank(BUY));
+    setBound(PriceTrie.getWorstRank(SELL));
+    invalidateAll();
   }
 
   int getUnreservedCapacity() {
     return unreservedCapacity;
   }
 
-  long getMinRank(int side) {
-    return side == OrderFlags.BUY ? minBuyRank : minSellRank;
+  /** Returns false if no order of the other side can trade at the price of {@code rank}. */
+  boolean mayCross(long rank) {
+    long oppositeRank = PriceTrie.invertRank(rank);
+    return getBound(base, (int) (oppositeRank >>> 31)) <= oppositeRank;
+  }
+
+  /** Makes {@code price} passive and returns true, unless it is beyond a limit or may cross. */
+  boolean tryExtendBound(int side, int price) {
+    long rank = PriceTrie.toRank(price, side);
+    if (!containsPrice(base, VENUE_INTERVAL, price)
+        || PriceBand.isBeyond(side, price, side == BUY ? buyEdge : sellEdge)
+        || mayCross(rank)) {
+      return false;
+    }
+    extendBound(rank);
+    return true;
+  }
+
+  void extendBound(long rank) {
+    if (rank < getBound(base, (int) (rank >>> 31))) {
+      setBound(rank);
+    }
+  }
+
+  /** Records that the side of {@code rank} has no order up to it. */
+  void tightenBound(long rank) {
+    setBound(Math.min(rank + 1, PriceTrie.getWorstRank((int) (rank >>> 31))));
   }
 
   /** Returns whether a trade of this batch has given the band the reference that it keeps. */
@@ -69,10 +129,32 @@ final class PassiveLimits {
     invalidateFirms(0, Limits.MAX_FIRMS);
   }
 
-  void refresh() {
+  void commit() {
+    committedBounds = getLong(base, BOUNDS);
     if (staleEnd != 0 || isBandStale()) {
       copyLimits();
     }
+  }
+
+  void rollBack() {
+    putLong(base, BOUNDS, committedBounds);
+    updateIntervals();
+    commit();
+  }
+
+  private void setBound(long rank) {
+    putInt(base, BOUNDS + (rank >>> 31) * Integer.BYTES, rank);
+    updateIntervals();
+  }
+
+  private void updateIntervals() {
+    long maxBid = PriceTrie.toPrice((int) getBound(base, BUY));
+    long minAsk = PriceTrie.toPrice((int) getBound(base, SELL));
+    long maxBuyPrice = Math.min(Math.min(maxPrice, buyEdge), Math.min(maxBid, minAsk - 1));
+    long minSellPrice = Math.max(Math.max(minPrice, sellEdge), Math.max(minAsk, maxBid + 1));
+    setInterval(base, SIDE_INTERVALS, minPrice, maxBuyPrice);
+    setInterval(base, SIDE_INTERVALS + INTERVAL_BYTES, minSellPrice, maxPrice);
+    BatchDecoder.copyIntervals(base);
   }
 
   private void invalidateFirms(int start, int end) {
@@ -86,14 +168,16 @@ final class PassiveLimits {
         FirmTable.copyLimits(base, firm, controls);
       }
     }
-    int minPrice = controls.getPriceLimit(OrderFlags.SELL);
-    int priceCount = Math.max(0, controls.getPriceLimit(OrderFlags.BUY) - minPrice + 1);
-    putInt(base, MIN_PASSIVE_PRICE, minPrice);
-    putInt(base, PASSIVE_PRICE_COUNT, controls.isHalted() ? 0 : priceCount);
+    minPrice = controls.getPriceLimit(SELL);
+    maxPrice = controls.isHalted() ? 0 : controls.getPriceLimit(BUY);
+    setInterval(base, VENUE_INTERVAL, minPrice, maxPrice);
     PriceBand band = controls.getBand();
     referencePrice = band.getReferencePrice();
-    minBuyRank = PriceTrie.toRank(band.getRestingEdge(OrderFlags.BUY), OrderFlags.BUY);
-    minSellRank = PriceTrie.toRank(band.getRestingEdge(OrderFlags.SELL), OrderFlags.SELL);
+    buyEdge = band.getRestingEdge(BUY);
+    sellEdge = band.getRestingEdge(SELL);
+    int maxTakerPrice = band.isFixed() ? Math.min(maxPrice, buyEdge) : 0;
+    setInterval(base, TAKER_INTERVAL, Math.max(minPrice, sellEdge), maxTakerPrice);
+    updateIntervals();
     unreservedCapacity = controls.getUnreservedCapacity();
     staleStart = Limits.MAX_FIRMS;
     staleEnd = 0;

@@ -32,6 +32,11 @@ final class PriceBand {
     return referencePrice;
   }
 
+  /** Returns whether no trade can move the band's edges, which is so if there is no band. */
+  boolean isFixed() {
+    return getWidthBps() <= VenueLimit.NONE || (referencePrice != 0 && controls.hasBandInterval());
+  }
+
   void setPrices(int newTradePrice, int newReferencePrice) {
     lastTradePrice = newTradePrice;
     referencePrice = newReferencePrice;

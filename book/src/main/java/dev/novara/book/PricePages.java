@@ -13,8 +13,8 @@ import static dev.novara.book.Layout.NEXT;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.PAGE_HEADERS;
 import static dev.novara.book.Layout.PREVIOUS;
-import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.RANK;
+import static dev.novara.book.Layout.SPLIT_LIST;
 import static dev.novara.book.PriceTrie.DIGIT_BITS;
 import static dev.novara.book.PriceTrie.DIRECTORY_SHIFT;
 import static dev.novara.book.PriceTrie.ENTRY_BYTES;
@@ -22,7 +22,8 @@ import static dev.novara.book.PriceTrie.PAGE_BYTES;
 
 /**
  * Splits the full leaves of the {@link PriceTrie} into pages, and merges pages with few orders back
- * into leaves. Neither changes a result, and both run between batches.
+ * into leaves. Neither changes a result. Both need exact totals in the leaves, and no uncommitted
+ * removal.
  *
  * <p>{@link PriceTotals} lists each page that has few orders. While most of the pool is free they
  * stay, because prices return. From a quarter of the pool on the list is drained faster than pages
@@ -59,22 +60,28 @@ final class PricePages {
   private long unusedPage;
   private long freePage;
   private int usedCount;
+  private long splitBytes;
 
   PricePages(long base, Layout layout, int capacity) {
     maxDirtyCount = PriceTotals.getMaxDirtyCount(capacity);
     this.base = base;
     this.layout = layout;
-    spareCount = (int) ((layout.pagesEnd - layout.firstDynamicPage) / PAGE_BYTES / 4);
+    spareCount = (int) (countPages(capacity, capacity) / 4);
   }
 
-  /** Returns the size of the pool for the worst spread of prices. */
+  /** Returns the size of the pool, which also has room for the orders of an uncommitted batch. */
   static long getMaxPageCount(int capacity) {
+    return countPages(capacity, (long) capacity + OrderBook.MAX_STEPS_PER_ROUND);
+  }
+
+  /** Returns the pages that {@code orderCount} orders need in the worst spread of prices. */
+  private static long countPages(int capacity, long orderCount) {
     long pageCount = 0;
     for (int shift = DIRECTORY_SHIFT;
-        shift > 0 && capacity > PREFERRED_LEAF_ORDERS;
+        shift > 0 && orderCount > PREFERRED_LEAF_ORDERS;
         shift -= DIGIT_BITS) {
       long levelCount =
-          (long) capacity / (MAX_MERGED_ORDERS + 1) + PriceTotals.getMaxDirtyCount(capacity);
+          orderCount / (MAX_MERGED_ORDERS + 1) + PriceTotals.getMaxDirtyCount(capacity);
       pageCount += Math.min(levelCount, 1L << (Integer.SIZE - shift));
     }
     return pageCount;
@@ -90,6 +97,7 @@ final class PricePages {
     unusedPage = layout.firstDynamicPage;
     freePage = NULL;
     usedCount = 0;
+    splitBytes = 0;
     long middleLevel = DIRECTORY + 256 * PAGE_BYTES;
     for (long leaf = DIRECTORY; leaf != middleLevel; leaf += ENTRY_BYTES) {
       PriceTotals.initializeLeaf(base, leaf, false);
@@ -117,13 +125,32 @@ final class PricePages {
   }
 
   /** Returns the count of orders above which a leaf with several prices is split. */
-  int getMaxLeafOrders() {
+  private int getMaxLeafOrders() {
     return usedCount < spareCount ? PREFERRED_LEAF_ORDERS : MAX_LEAF_ORDERS;
   }
 
-  /** Bounds the dirty entries and the merge candidates. */
-  void reclaimPages() {
+  /** Caches {@code leaf}, or lists it for a split, after it has got an order with {@code rank}. */
+  void recordAppend(long leaf, long rank) {
+    if (PriceTotals.hasSinglePrice(base, leaf)) {
+      putLong(base, PriceTrie.getCacheEntry(rank), rank | leaf << 32);
+    } else if (PriceTotals.getOrderCount(base, leaf) > getMaxLeafOrders()) {
+      putInt(base, SPLIT_LIST + splitBytes, rank);
+      splitBytes += Integer.BYTES;
+    }
+  }
+
+  /** Splits the listed leaves, and bounds the dirty entries and the merge candidates. */
+  void reshapePages() {
     PriceTotals.runFlushPass(base, maxDirtyCount);
+    reclaimPages();
+    for (long offset = 0; offset != splitBytes; offset += Integer.BYTES) {
+      splitLeaves(getUnsignedInt(base, SPLIT_LIST + offset));
+      reclaimPages();
+    }
+    splitBytes = 0;
+  }
+
+  private void reclaimPages() {
     while (getInt(base, MERGE_CANDIDATE_COUNT)
         > Math.max(0, spareCount + INSPECTIONS_PER_PAGE * (spareCount - usedCount))) {
       long entry = PriceTotals.pollMergeCandidate(base);
@@ -135,7 +162,7 @@ final class PricePages {
   }
 
   /** Splits the leaf of {@code rank} until each part has few orders or one price. */
-  void splitLeaves(long rank) {
+  private void splitLeaves(long rank) {
     long entry = PriceTrie.getDirectoryEntry(rank);
     int shift = DIRECTORY_SHIFT;
     for (; !PriceTrie.isLeaf(base, entry); shift -= DIGIT_BITS) {
@@ -153,16 +180,16 @@ final class PricePages {
     for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
       PriceTotals.initializeLeaf(base, child, shift == DIGIT_BITS);
     }
-    long order = getUnsignedInt(base, leaf + NEXT);
-    while (order != leaf) {
-      long next = getUnsignedInt(base, order + NEXT);
-      long digit = (getUnsignedInt(base, order + RANK) >>> (shift - DIGIT_BITS)) & 15;
+    long node = getUnsignedInt(base, leaf + NEXT);
+    while (node != leaf) {
+      long next = getUnsignedInt(base, node + NEXT);
+      long digit = (getUnsignedInt(base, node + RANK) >>> (shift - DIGIT_BITS)) & 15;
       long child = page + digit * ENTRY_BYTES;
-      PriceTrie.appendOrder(base, order, child);
-      if (getInt(base, order + QUANTITY) != 0) {
-        PriceTotals.addMovedOrder(base, child, getInt(base, order + QUANTITY));
+      PriceTrie.appendNode(base, node, child);
+      if (Orders.getQuantityOfNode(base, node) != 0) {
+        PriceTotals.addMovedOrder(base, child, Orders.getQuantityOfNode(base, node));
       }
-      order = next;
+      node = next;
     }
     // The parent is set last, so that the appends leave the ancestors' masks unchanged.
     PriceTrie.attachPage(base, leaf, shift, page);
@@ -213,12 +240,12 @@ final class PricePages {
     }
     long last = parent;
     for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
-      for (long order = getUnsignedInt(base, child + NEXT); order != child; ) {
-        putInt(base, last + NEXT, order);
-        putInt(base, order + PREVIOUS, last);
-        putInt(base, order + LEAF, parent);
-        last = order;
-        order = getUnsignedInt(base, order + NEXT);
+      for (long node = getUnsignedInt(base, child + NEXT); node != child; ) {
+        putInt(base, last + NEXT, node);
+        putInt(base, node + PREVIOUS, last);
+        putInt(base, node + LEAF, parent);
+        last = node;
+        node = getUnsignedInt(base, node + NEXT);
       }
     }
     putInt(base, last + NEXT, parent);
@@ -232,9 +259,9 @@ final class PricePages {
   /** Returns the count of the leaf's live orders, but at most {@code limit + 1}. */
   private int countOrders(long leaf, int limit) {
     int count = 0;
-    long order = getUnsignedInt(base, leaf + NEXT);
-    for (; order != leaf && count <= limit; order = getUnsignedInt(base, order + NEXT)) {
-      count += Integer.signum(getInt(base, order + QUANTITY));
+    long node = getUnsignedInt(base, leaf + NEXT);
+    for (; node != leaf && count <= limit; node = getUnsignedInt(base, node + NEXT)) {
+      count += Integer.signum(Orders.getQuantityOfNode(base, node));
     }
     return count;
   }

@@ -11,15 +11,17 @@ import static dev.novara.book.Layout.DIRTY_HEAD;
 import static dev.novara.book.Layout.DIRTY_RING;
 import static dev.novara.book.Layout.DIRTY_TAIL;
 import static dev.novara.book.Layout.FIRST_MERGE_CANDIDATE;
+import static dev.novara.book.Layout.LEAF;
 import static dev.novara.book.Layout.MERGE_CANDIDATE_COUNT;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.PREVIOUS;
 
 /**
- * The quantity and the count of the live orders under each entry of the {@link PriceTrie}. A leaf's
- * total is exact. Its first change marks it <i>dirty</i> and queues it with its earlier total, and
- * the parent gets the difference only when the entry leaves that queue. So the changes of busy
- * prices never reach an ancestor, and a bounded flush makes all totals exact.
+ * The quantity and the count of the queued orders under each entry of the {@link PriceTrie}. A
+ * leaf's total is exact but for the tombstones of the {@link RemovalLog}. Its first change marks it
+ * <i>dirty</i> and queues it with its earlier total, and the parent gets the difference only when
+ * the entry leaves that queue. So the changes of busy prices never reach an ancestor, and a bounded
+ * flush makes all totals exact.
  *
  * <pre>
  * bit 0  dirty    bit 1  the leaf has a single price    2-56  quantity    57-63  count modulo 128
@@ -90,6 +92,10 @@ final class PriceTotals {
       putInt(base, DIRTY_TAIL, (tail + RING_ITEM_BYTES) & (RING_BYTES - 1));
     }
     putLong(base, entry + TOTAL, total + delta);
+  }
+
+  static void addToNodeLeaf(long base, long node, long delta) {
+    addToTotal(base, getUnsignedInt(base, node + LEAF), delta);
   }
 
   /** Adds an order that the total of the leaf's parent already has. */

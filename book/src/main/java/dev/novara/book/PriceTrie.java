@@ -17,8 +17,8 @@ import static dev.novara.book.Layout.PREVIOUS;
 /**
  * A 16-way burst trie over ranks, with one root for each side, so that the sides may cross. The
  * first three levels are permanent, so a descent starts at a directly indexed entry. A leaf is the
- * sentinel of a circular queue that holds orders of both generations by time. A page's header has
- * an occupancy mask and the parent entry. {@link PricePages} splits and merges the leaves.
+ * sentinel of a circular queue that holds nodes of both generations by time. A page's header has an
+ * occupancy mask and the parent entry. {@link PricePages} splits and merges the leaves.
  *
  * <pre>
  * 0  leaf: newest order; inner entry: next merge candidate
@@ -39,7 +39,7 @@ final class PriceTrie {
   /** The rank of a sell order with the price 0. It marks an unused entry of the leaf cache. */
   static final long NO_RANK = 0x8000_0000L;
 
-  private static final int SPAN_MASK = 0xF;
+  private static final int SPAN_MASK = 7;
 
   private PriceTrie() {}
 
@@ -49,6 +49,11 @@ final class PriceTrie {
 
   static int toPrice(int rank) {
     return rank ^ (Integer.MAX_VALUE + (rank >>> 31));
+  }
+
+  /** Returns the greatest rank of {@code side}. */
+  static long getWorstRank(int side) {
+    return Integer.MAX_VALUE + ((long) side << 31);
   }
 
   /** Returns the rank of the same price on the opposite side. */
@@ -139,27 +144,18 @@ final class PriceTrie {
     }
   }
 
-  static void appendOrder(long base, long order, long leaf) {
-    insertOrder(base, order, leaf, getUnsignedInt(base, leaf + PREVIOUS), leaf);
-  }
-
-  static void insertOrder(long base, long order, long leaf, long previous, long next) {
-    putInt(base, order + LEAF, leaf);
-    FirmTable.insertLinks(base, order, previous, next);
-    if (previous == next) {
+  static void appendNode(long base, long node, long leaf) {
+    long previous = getUnsignedInt(base, leaf + PREVIOUS);
+    putInt(base, node + LEAF, leaf);
+    Orders.insertLinks(base, node, previous, leaf);
+    if (previous == leaf) {
       toggleOccupancy(base, leaf);
     }
   }
 
-  /** Leaves the order's links unchanged, so that a rollback can insert it again. */
-  static void unlinkOrder(long base, long order) {
-    long previous = getUnsignedInt(base, order + PREVIOUS);
-    long next = getUnsignedInt(base, order + NEXT);
-    putInt(base, order + LEAF, NULL);
-    putInt(base, previous + NEXT, next);
-    putInt(base, next + PREVIOUS, previous);
-    if (previous == next) {
-      toggleOccupancy(base, next);
+  static void unlinkNode(long base, long node) {
+    if (Orders.removeLinks(base, node)) {
+      toggleOccupancy(base, getUnsignedInt(base, node + LEAF));
     }
   }
 

@@ -19,7 +19,8 @@ import org.agrona.UnsafeApi;
  * <pre>
  * input       0  the four words of a StepBatch entry
  * output      0  result detail                16  the firm's earlier last id
- *            14  result code, 16 bits         24  sizes of the add and the remove list before it
+ *             8  the sizes of the add, the remove and the general list after it, 16 bits each
+ *            14  result code, 16 bits
  * </pre>
  */
 public final class StepRecords {
@@ -31,18 +32,24 @@ public final class StepRecords {
 
   static final int REGION_BYTES = 2 * PART_BYTES;
 
+  static final int OPERATION = 2;
   static final int ORDER_ID = 8;
   static final int TARGET_ID = 16;
   static final int PRICE = 24;
   static final int QUANTITY = 28;
   static final int DETAIL = PART_BYTES;
 
-  /** The word whose top 16 bits are the result code. */
-  static final int CODE_WORD = PART_BYTES + 8;
+  static final int SIZES_AND_CODE = PART_BYTES + 8;
 
   static final int EARLIER_ID = PART_BYTES + 16;
-  static final int LIST_SIZES = PART_BYTES + 24;
-  private static final int RESULT_CODE = CODE_WORD + 6;
+
+  /** 1 while the step's order is deferred and counted. It is 0 between batches. */
+  static final int COUNTED_FLAG = PART_BYTES + 24;
+
+  private static final int RESULT_CODE = SIZES_AND_CODE + 6;
+
+  /** The sizes after the previous step. For the first step they are zeros in the padding. */
+  private static final int LIST_SIZES = SIZES_AND_CODE - RECORD_BYTES;
 
   private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
@@ -138,6 +145,11 @@ public final class StepRecords {
   /** Returns the first item of the remove list that belongs to this step or a later one. */
   static long getRemoveItem(long record) {
     return getChar(record + LIST_SIZES + 2);
+  }
+
+  /** Returns the first item of the general list that belongs to this step or a later one. */
+  static long getGeneralItem(long record) {
+    return getChar(record + LIST_SIZES + 4);
   }
 
   static void setResultCode(long record, int resultCode) {

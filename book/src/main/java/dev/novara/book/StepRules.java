@@ -1,10 +1,12 @@
 package dev.novara.book;
 
 import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.TAKER_INTERVAL;
 import static dev.novara.protocol.OrderFlags.SELF_TRADE_PREVENTION;
 import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -14,6 +16,7 @@ import dev.novara.protocol.StepBatch;
 final class StepRules {
   private final long base;
   private final OrderSearch search;
+  private final OrderLinker linker;
   private final OrderStore store;
   private final Matcher matcher;
   private final VenueControls controls;
@@ -22,12 +25,14 @@ final class StepRules {
   StepRules(
       long base,
       OrderSearch search,
+      OrderLinker linker,
       OrderStore store,
       Matcher matcher,
       VenueControls controls,
       PassiveLimits passiveLimits) {
     this.base = base;
     this.search = search;
+    this.linker = linker;
     this.store = store;
     this.matcher = matcher;
     this.controls = controls;
@@ -65,6 +70,41 @@ final class StepRules {
       resultCode = applyRequest(record, step, target, order, isCounted);
     }
     StepRecords.setResultCode(record, resultCode);
+  }
+
+  /**
+   * Applies {@code record} and returns true if it is an {@code ioc} or a {@code market} order that
+   * the copies in {@link PassiveLimits} prove valid. It is a shortcut of {@link #applyStep}.
+   */
+  boolean tryApplyTaker(long record, long step) {
+    long base = this.base;
+    int type = StepRecords.getType(record);
+    int firm = StepRecords.getFirm(record);
+    long orderId = StepRecords.getOrderId(record);
+    if ((type | 1) != OrderType.MARKET
+        || firm >= Limits.MAX_FIRMS
+        || orderId <= StepRecords.getEarlierId(record)) {
+      return false;
+    }
+    int flags = StepBatch.unpackFlags(StepRecords.getHeader(record));
+    long bestOrder = linker.findBestOrder(~flags & SELL);
+    int oppositePrice = Orders.getQueuedPrice(base, bestOrder);
+    int marketMask = OrderType.IOC - type;
+    int price = StepRecords.getPrice(record) & ~marketMask;
+    int notionalPrice = price | (oppositePrice & marketMask);
+    price |= PassiveLimits.getTakerLimit(base, flags & SELL) & marketMask;
+    int quantity = StepRecords.getQuantity(record);
+    if (!PassiveLimits.containsPrice(base, TAKER_INTERVAL, price)
+        || !PassiveLimits.containsPrice(base, TAKER_INTERVAL, oppositePrice)
+        || !FirmTable.admitsQuantity(
+            base, FirmTable.getRecordOfFirm(firm), notionalPrice, quantity)) {
+      return false;
+    }
+    matcher.setRequest(step, firm, orderId);
+    StepRecords.setResultCode(
+        record, matcher.startOrder(OrderType.IOC, flags, price, quantity, NULL, bestOrder));
+    StepRecords.setTradedQuantity(record, matcher.getTradedQuantity());
+    return true;
   }
 
   /** Overwrites the input with the replace or cancel that is applied and logged in its stead. */
@@ -150,7 +190,7 @@ final class StepRules {
       side = search.getSide(target);
       quantity = OrderFlags.getOrderQuantity(flags, quantity, search.getQuantity(target));
     }
-    long bestOrder = search.findBestOrder(side ^ SELL);
+    long bestOrder = linker.findBestOrder(side ^ SELL);
     int oppositePrice = search.getPrice(bestOrder);
     int rejection =
         controls.checkOrder(
@@ -195,7 +235,9 @@ final class StepRules {
     if (target == NULL) {
       return ResultCode.UNKNOWN_ORDER;
     }
-    StepRecords.setRemovedQuantity(record, store.takeQuantity(target, quantity));
+    int removedQuantity = Math.min(quantity, search.getQuantity(target));
+    store.takeQuantity(target, removedQuantity);
+    StepRecords.setRemovedQuantity(record, removedQuantity);
     return ResultCode.ACCEPTED;
   }
 }

@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.Layout.NURSERY;
 import static dev.novara.book.Layout.NURSERY_BYTES;
@@ -7,7 +8,7 @@ import static dev.novara.book.Layout.ORDER_BYTES;
 
 /**
  * Loads, a few lines in each call, the memory that nearly every request needs: the nursery's index,
- * its newest and its next records, and their firm links. See journal/race-after-idle.md.
+ * its newest and its next records, and their prices and nodes. See journal/race-after-idle.md.
  */
 final class YoungMemoryWarmer {
   private static final int LINE_BYTES = 64;
@@ -19,16 +20,15 @@ final class YoungMemoryWarmer {
   private static final int FREE_RECORD_BYTES = 256 * ORDER_BYTES;
 
   private final long base;
-  private final long firmLinks;
+
   private long offset;
 
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchChecksum;
 
-  YoungMemoryWarmer(long base, Layout layout) {
+  YoungMemoryWarmer(long base) {
     this.base = base;
-    firmLinks = layout.firmLinks;
   }
 
   /** {@code allocationPosition} is the monotonic byte position of the next nursery record. */
@@ -41,7 +41,8 @@ final class YoungMemoryWarmer {
       sum +=
           getLong(base, Layout.NURSERY_INDEX + offset)
               + getLong(base, order)
-              + getLong(base, firmLinks + (order >>> FirmTable.LINKS_SHIFT));
+              + getInt(base, Orders.getNurseryPriceField(order))
+              + getLong(base, Orders.getNode(base, order));
     }
     prefetchChecksum = sum;
   }

@@ -137,7 +137,7 @@ final class FlowGenerator implements AutoCloseable {
   }
 
   private long findOrder(int firm, long id) {
-    return book.getSearch().findOrder(firm, id);
+    return book.findOrder(firm, id);
   }
 
   private int chooseFirm() {

@@ -48,7 +48,8 @@ final class OrderBookBatchTest {
   void batchesGiveTheResultsOfEarlierReleases(long seed, long expectedDigest) throws IOException {
     var flow = new MixedFlow(seed, STEP_COUNT);
     assertThat(flow.computeDigest()).isEqualTo(expectedDigest);
-    assertThat(findFirstDifference(flow, seed)).isEqualTo(-1);
+    assertThat(findFirstDifference(flow, seed, LinkPolicy.Parameters.DEFAULT)).isEqualTo(-1);
+    assertThat(findFirstDifference(flow, seed, chooseLazyParameters(seed))).isEqualTo(-1);
     assertBulkReplayAgrees(flow);
   }
 
@@ -59,19 +60,31 @@ final class OrderBookBatchTest {
     long[] firstStep = Arrays.copyOf(words, StepBatch.WORDS_PER_STEP);
     System.arraycopy(words, firstStep.length, words, 0, firstStep.length);
     System.arraycopy(firstStep, 0, words, firstStep.length, firstStep.length);
-    assertThat(findFirstDifference(flow, 1)).isNotNegative();
+    assertThat(findFirstDifference(flow, 1, LinkPolicy.Parameters.DEFAULT)).isNotNegative();
+  }
+
+  /** Returns values with which a backlog soon grows again, behind horizons near the best prices. */
+  static LinkPolicy.Parameters chooseLazyParameters(long seed) {
+    var random = new SplittableRandom(~seed);
+    return new LinkPolicy.Parameters(
+        random.nextInt(3), random.nextInt(20), random.nextInt(100), 1 << random.nextInt(7));
   }
 
   /** Returns the first step of the first batch whose trace differs, or -1. */
-  static long findFirstDifference(MixedFlow flow, long seed) throws IOException {
+  static long findFirstDifference(MixedFlow flow, long seed, LinkPolicy.Parameters parameters)
+      throws IOException {
     var random = new SplittableRandom(seed);
     int maxLength = MAX_BATCH_LENGTHS[random.nextInt(MAX_BATCH_LENGTHS.length)];
     var trace = new LongArrayList();
-    try (var book = new OrderBook(flow.settings, seed)) {
+    try (var book = new OrderBook(flow.settings, seed, parameters)) {
       for (int start = 0; start < flow.steps.getCount(); start = (int) book.getLastStep()) {
         while (random.nextInt(4) == 0) {
           // Some steps are skipped, so that the next batch does not just repeat this one.
           applyBatch(book, flow.steps, start + random.nextInt(3), maxLength, random);
+          if (random.nextInt(20) == 0) {
+            // A query links the backlog while the batch's removals are uncommitted.
+            book.getDepth(random.nextInt(2), 1);
+          }
           book.rollback();
           // An idle sequencer's commits promote orders early.
           for (int count = seed % 2 == 0 ? 0 : random.nextInt(40); count > 0; count--) {

@@ -127,7 +127,7 @@ class OrderBookShapeTest {
       assertThat(byPriority).hasSize(clusterCount * keptCount);
       for (RestingOrder order : byPriority) {
         driver.applyOrder(1, OrderType.MARKET, BUY, 0, 1);
-        assertThat(driver.book.getSearch().findOrder(0, order.clientOrderId())).isZero();
+        assertThat(driver.book.findOrder(0, order.clientOrderId())).isZero();
       }
     }
   }

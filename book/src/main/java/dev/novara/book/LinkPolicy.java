@@ -1,0 +1,152 @@
+package dev.novara.book;
+
+import static dev.novara.book.BookMemory.getUnsignedInt;
+import static dev.novara.book.Layout.NEXT;
+import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.ORDER_BYTES;
+import static dev.novara.book.Layout.RANK;
+
+/**
+ * Decides in each commit how much of the backlog of {@link OrderLinker} is linked, and moves its
+ * horizons. A step that needs the backlog links all of it, and can lose its round. So a backlog
+ * grows only in long batches, and not soon after such a step.
+ */
+final class LinkPolicy {
+  /**
+   * Tests and the warm-up choose values with which steps need a backlog often.
+   *
+   * @param minLazySteps a shorter batch shows that the caller has time to spare
+   * @param eagerOrderCount after a step has needed the backlog, it stays empty for so many orders
+   * @param reviewSteps the two horizons are reviewed in turn, with so many steps between reviews
+   * @param horizonLeaves a horizon is set behind so many leaves, or twice as many orders of mean
+   *     quantity. It is moved back when half of that is no longer within it.
+   */
+  record Parameters(int minLazySteps, int eagerOrderCount, int reviewSteps, int horizonLeaves) {
+    static final Parameters DEFAULT = new Parameters(16, 1 << 20, 1024, 256);
+  }
+
+  /** A commit that reduces the backlog links this many records, and a multiple of its own. */
+  private static final int CATCH_UP_BYTES = 16 * ORDER_BYTES;
+
+  private static final int CATCH_UP_FACTOR = 4;
+
+  /** A review visits at most this many leaves in one commit. */
+  private static final int LEAVES_PER_COMMIT = 12;
+
+  private static final long NO_RANK = Long.MAX_VALUE;
+
+  private static final int MEAN_QUANTITY_SHIFT = 5;
+
+  private final long base;
+  private final Nursery nursery;
+
+  private final OrderLinker linker;
+  private final Parameters parameters;
+
+  private int demandCount;
+  private long eagerEndPosition;
+  private int unreviewedStepCount;
+  private int reviewedSide;
+
+  // The progress of the review: its next rank, what precedes that, and where half was reached.
+  private long reviewRank = NO_RANK;
+  private long reviewedQuantity;
+  private int reviewedLeafCount;
+  private long halfRank;
+
+  /** Whether the reviewed side's horizon waits for an empty backlog. */
+  private boolean isExtending;
+
+  /** A moving average of the quantities of new orders, times 2^MEAN_QUANTITY_SHIFT. */
+  private long scaledMeanQuantity;
+
+  LinkPolicy(long base, Nursery nursery, OrderLinker linker, Parameters parameters) {
+    this.base = base;
+    this.nursery = nursery;
+
+    this.linker = linker;
+    this.parameters = parameters;
+  }
+
+  void initialize() {
+    demandCount = linker.getDemandCount();
+    eagerEndPosition = 0;
+    unreviewedStepCount = 0;
+    isExtending = false;
+    reviewRank = NO_RANK;
+  }
+
+  /** Follows the commit of {@code stepCount} steps with {@code orderBytes} of new records. */
+  void linkOrders(int stepCount, long orderBytes) {
+    long position = nursery.getCommittedPosition();
+    if (demandCount != linker.getDemandCount()) {
+      demandCount = linker.getDemandCount();
+      eagerEndPosition = position + (long) parameters.eagerOrderCount() * ORDER_BYTES;
+    }
+    if (stepCount < parameters.minLazySteps() || isExtending || position < eagerEndPosition) {
+      linker.linkBacklog(CATCH_UP_BYTES + CATCH_UP_FACTOR * orderBytes);
+    }
+    linker.queueNearOrders();
+    int quantity = Orders.getQuantity(base, nursery.getEndOrder() - ORDER_BYTES);
+    // A dead order leaves the mean unchanged.
+    long liveMask = (-(long) quantity & -orderBytes) >> 63;
+    scaledMeanQuantity += (quantity - (scaledMeanQuantity >> MEAN_QUANTITY_SHIFT)) & liveMask;
+    unreviewedStepCount += stepCount;
+    boolean isDue =
+        isExtending
+            ? linker.getBacklogBytes() == 0
+            : unreviewedStepCount >= parameters.reviewSteps();
+    // The present horizons have classified the record of a long order, which may still rest.
+    if (isDue && nursery.getStepOrder() == nursery.getEndOrder()) {
+      reviewHorizon();
+    }
+  }
+
+  private void reviewHorizon() {
+    if (reviewRank == NO_RANK) {
+      reviewRank = PassiveLimits.getBound(base, reviewedSide);
+      reviewedQuantity = 0;
+      reviewedLeafCount = 0;
+      halfRank = NO_RANK;
+    }
+
+    int leafCount = parameters.horizonLeaves();
+    long fullQuantity = Math.max(1, scaledMeanQuantity >> MEAN_QUANTITY_SHIFT) * 2 * leafCount;
+    long leaf = PriceTrie.findLeaf(base, reviewRank);
+    for (int count = 0; count < LEAVES_PER_COMMIT; count++) {
+      reviewedQuantity += PriceTotals.getQuantity(base, leaf);
+      reviewedLeafCount++;
+      if (reviewedQuantity >= fullQuantity / 2 || reviewedLeafCount >= leafCount / 2) {
+        halfRank = Math.min(halfRank, reviewRank);
+      }
+      if (reviewedQuantity >= fullQuantity || reviewedLeafCount >= leafCount) {
+        finishReview(reviewRank);
+        return;
+      }
+      leaf = PriceTrie.findNextLeaf(base, leaf);
+      if (leaf == NULL) {
+        finishReview(PriceTrie.getWorstRank(reviewedSide));
+        return;
+      }
+      reviewRank = getUnsignedInt(base, getUnsignedInt(base, leaf + NEXT) + RANK);
+    }
+  }
+
+  /** Moves the horizon to {@code rank}, or starts to empty the backlog if it must. */
+  private void finishReview(long rank) {
+    int side = reviewedSide;
+    long horizon = linker.getHorizon(side);
+    isExtending = false;
+    if (rank <= horizon || linker.getBacklogBytes() == 0) {
+      // The bound can have passed the rank since the review began.
+      linker.setHorizon(Math.max(rank, PassiveLimits.getBound(base, side)));
+    } else {
+      isExtending = halfRank > horizon;
+    }
+    reviewRank = NO_RANK;
+    if (!isExtending) {
+      reviewedSide ^= 1;
+      unreviewedStepCount = 0;
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.novara.book;
+
+import static dev.novara.book.BookMemory.getLong;
+import static dev.novara.book.Layout.ITEM_BYTES;
+import static dev.novara.book.Layout.NURSERY_BYTES;
+import static dev.novara.book.Layout.ORDER_BYTES;
+import static dev.novara.book.Layout.TABLE;
+import static dev.novara.book.Layout.TOMBSTONES;
+
+import org.agrona.BitUtil;
+
+/**
+ * Unlinks tombstones, promotes the nursery's oldest live orders into the table, and reshapes the
+ * trie. It runs once for several short batches, which then share one round of cache misses and the
+ * mispredicted ends of its loops.
+ */
+final class Maintenance {
+  /** The most log entries, and the most nursery records, in one round of misses. */
+  static final int CHUNK_ITEMS = 256;
+
+  private static final int MAX_INTERVAL_STEPS = 128;
+
+  /** The interval is shortened so that a run loads about this many lines, and takes about 1 us. */
+  private static final int LINES_PER_RUN = 40;
+
+  /** A batch counts as at least this many steps, so that a light load has short pauses. */
+  private static final int MIN_BATCH_STEPS = 12;
+
+  /** Room for a batch, and for the records that a wraparound skips. */
+  private static final int MIN_FREE_BYTES = 2 * OrderBook.MAX_STEPS_PER_ROUND * ORDER_BYTES;
+
+  /** Room for the batches between two runs. */
+  private static final int FREE_BYTES = MIN_FREE_BYTES + MAX_INTERVAL_STEPS * ORDER_BYTES;
+
+  /** Commits without steps free this much, so that the next burst promotes nothing. */
+  private static final int IDLE_FREE_BYTES = MIN_FREE_BYTES + 4096 * ORDER_BYTES;
+
+  private static final int IDLE_SCAN_BYTES = 8 * ORDER_BYTES;
+
+  private final long base;
+  private final Nursery nursery;
+  private final OrderTable table;
+  private final RemovalLog removals;
+  private final OrderLinker linker;
+  private final PricePages pages;
+  private final Prefetcher prefetcher;
+
+  private int waitingStepCount;
+  private int intervalSteps;
+
+  Maintenance(
+      long base,
+      Nursery nursery,
+      OrderTable table,
+      RemovalLog removals,
+      OrderLinker linker,
+      PricePages pages,
+      Prefetcher prefetcher) {
+    this.base = base;
+    this.nursery = nursery;
+    this.table = table;
+    this.removals = removals;
+    this.linker = linker;
+    this.pages = pages;
+    this.prefetcher = prefetcher;
+  }
+
+  /**
+   * Follows the commit or the rollback of {@code stepCount} steps.
+   *
+   * @param mayMoveOrders false while a long order holds references to orders
+   */
+  void maintainIfDue(int stepCount, boolean mayMoveOrders) {
+    waitingStepCount += Math.max(stepCount, MIN_BATCH_STEPS);
+    long position = nursery.getPromotionPosition();
+    long fullPosition = nursery.getCommittedPosition() - NURSERY_BYTES;
+    if (stepCount == 0
+        || waitingStepCount >= intervalSteps
+        || removals.getSizeBytes() >= MAX_INTERVAL_STEPS * ITEM_BYTES
+        || position < fullPosition + MIN_FREE_BYTES) {
+      long idleEnd = Math.min(position + IDLE_SCAN_BYTES, fullPosition + IDLE_FREE_BYTES);
+      long endPosition = Math.max(fullPosition + FREE_BYTES, stepCount == 0 ? idleEnd : 0);
+      int lineCount =
+          processChunks(
+              mayMoveOrders
+                  ? Math.max(position, BitUtil.align(endPosition, (long) Nursery.SCAN_BLOCK_BYTES))
+                  : position);
+      intervalSteps =
+          Math.min(MAX_INTERVAL_STEPS, waitingStepCount * LINES_PER_RUN / (lineCount + 1));
+      waitingStepCount = 0;
+    }
+  }
+
+  /** Returns the count of lines that it has prefetched. */
+  private int processChunks(long endPosition) {
+    long totalBytes = 0;
+    long position = nursery.getPromotionPosition();
+    long endItem = removals.getSizeBytes();
+    for (long item = 0; item != endItem || position != endPosition; ) {
+      long chunkEndItem = Math.min(endItem, item + CHUNK_ITEMS * ITEM_BYTES);
+      long scanEnd = Nursery.getScanEnd(position, endPosition);
+      long tombstoneBytes = RemovalLog.runTombstonePass(base, item, chunkEndItem);
+      long survivorBytes = Nursery.runSurvivorPass(base, position, scanEnd);
+      long nodeBytes = runNodeListingPass(base, tombstoneBytes);
+      long prefetchBytes = table.runSurvivorListingPass(survivorBytes, nodeBytes);
+      prefetcher.runPrefetchPass(prefetchBytes);
+      totalBytes += prefetchBytes;
+      linker.promoteOrders(survivorBytes, scanEnd);
+      // Its stores miss the caches. As the last, they complete while the caller goes on.
+      runUnlinkPass(tombstoneBytes);
+      item = chunkEndItem;
+      position = scanEnd;
+    }
+    nursery.setPromotionPosition(position);
+    removals.clearEntries();
+    pages.reshapePages();
+    linker.forgetBestOrders();
+    return (int) totalBytes / Integer.BYTES;
+  }
+
+  /** Writes the nodes of the table's tombstones to the prefetch list, and returns its size. */
+  private static long runNodeListingPass(long base, long tombstoneBytes) {
+    long nodeBytes = 0;
+    for (long item = 0; item != tombstoneBytes; item += ITEM_BYTES) {
+      long order = RemovalLog.getOrder(getLong(base, item + TOMBSTONES));
+      long tableMask = (TABLE - 1 - order) >> 63;
+      nodeBytes += (Prefetcher.listNode(base, order, nodeBytes) - nodeBytes) & tableMask;
+    }
+    return nodeBytes;
+  }
+
+  private void runUnlinkPass(long tombstoneBytes) {
+    long base = this.base;
+    for (long item = 0; item != tombstoneBytes; item += ITEM_BYTES) {
+      long entry = getLong(base, item + TOMBSTONES);
+      long order = RemovalLog.getOrder(entry);
+      long node = Orders.getNode(base, order);
+      RemovalLog.subtractTombstone(base, entry, node);
+      OrderLinker.unlinkNode(base, order, node);
+      table.freeRecord(order);
+    }
+  }
+}

@@ -1,0 +1,360 @@
+package dev.novara.book;
+
+import static dev.novara.book.BookMemory.getInt;
+import static dev.novara.book.BookMemory.getLong;
+import static dev.novara.book.BookMemory.getUnsignedInt;
+import static dev.novara.book.BookMemory.putInt;
+import static dev.novara.book.BookMemory.putLong;
+import static dev.novara.book.BookMemory.putShort;
+import static dev.novara.book.Layout.BEST_ORDERS;
+import static dev.novara.book.Layout.FIRM_LINKS;
+import static dev.novara.book.Layout.ITEM_BYTES;
+import static dev.novara.book.Layout.KEY;
+import static dev.novara.book.Layout.LISTED_BIT;
+import static dev.novara.book.Layout.NEAR_INTERVAL;
+import static dev.novara.book.Layout.NEAR_LIST;
+import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.ORDER_BYTES;
+import static dev.novara.book.Layout.OWNER;
+import static dev.novara.book.Layout.PREVIOUS;
+import static dev.novara.book.Layout.QUANTITY;
+import static dev.novara.book.Layout.QUEUED_BIT;
+import static dev.novara.book.Layout.RANK;
+import static dev.novara.book.Layout.SURVIVOR_LIST;
+import static dev.novara.book.Layout.UNCACHED_LIST;
+import static dev.novara.protocol.OrderFlags.BUY;
+import static dev.novara.protocol.OrderFlags.SELL;
+
+/**
+ * Links new orders into their price queues and their firms' lists, as late as possible: most are
+ * canceled before a step needs either. No result depends on when that happens.
+ *
+ * <p>Each side has a <i>horizon</i>, a rank a few hundred orders behind its best. A <i>near</i>
+ * order, which is within it, is queued before the next search for a best order. The <i>backlog</i>
+ * is the nursery's records from {@link #linkPosition} on, whose other links wait for their
+ * promotion. So the queued orders of a price are always its oldest, and so are the listed orders of
+ * a firm. See journal/lazy-links.md.
+ */
+final class OrderLinker {
+  private static final long END_OF_LIST = 0xFFFF_FFFFL;
+
+  private final long base;
+  private final Nursery nursery;
+  private final OrderTable table;
+  private final RemovalLog removals;
+  private final OrderSearch search;
+  private final PricePages pages;
+  private final Prefetcher prefetcher;
+
+  /** The live orders of earlier positions are queued and listed. */
+  private long linkPosition;
+
+  private long buyHorizon;
+  private long sellHorizon;
+
+  /** The offset in the near list of the first order that has not been queued. */
+  private long nearOffset;
+
+  private long uncachedBytes;
+
+  /** The count of steps that have needed the backlog, modulo 2^32. */
+  private int demandCount;
+
+  OrderLinker(
+      long base,
+      Nursery nursery,
+      OrderTable table,
+      RemovalLog removals,
+      OrderSearch search,
+      PricePages pages,
+      Prefetcher prefetcher) {
+    this.base = base;
+    this.nursery = nursery;
+    this.table = table;
+    this.removals = removals;
+    this.search = search;
+    this.pages = pages;
+    this.prefetcher = prefetcher;
+  }
+
+  /** Removes the node of a queued order from its lists. Its total is the caller's. */
+  static void unlinkNode(long base, long order, long node) {
+    if ((Orders.getOwner(base, order) & LISTED_BIT) != 0) {
+      Orders.removeLinks(base, node + FIRM_LINKS);
+    }
+    PriceTrie.unlinkNode(base, node);
+  }
+
+  void initialize() {
+    linkPosition = 0;
+    setHorizon(PriceTrie.getWorstRank(BUY));
+    setHorizon(PriceTrie.getWorstRank(SELL));
+    startBatch(0);
+  }
+
+  /** Follows the decoder, which has listed {@code nearCount} orders. */
+  void startBatch(long nearCount) {
+    putInt(base, nearCount * Integer.BYTES + NEAR_LIST, END_OF_LIST);
+    nearOffset = 0;
+  }
+
+  /** Follows the removal of the batch's orders from the nursery. */
+  void rollBack() {
+    linkPosition = Math.min(linkPosition, nursery.getCommittedPosition());
+    startBatch(0);
+    forgetBestOrders();
+  }
+
+  int getDemandCount() {
+    return demandCount;
+  }
+
+  long getBacklogBytes() {
+    return nursery.getStepPosition() - linkPosition;
+  }
+
+  long getHorizon(int side) {
+    return buyHorizon + ((sellHorizon - buyHorizon) & -side);
+  }
+
+  /** A horizon may move away from the best price only while there is no backlog. */
+  void setHorizon(long rank) {
+    if (rank >>> 31 == BUY) {
+      buyHorizon = rank;
+    } else {
+      sellHorizon = rank;
+    }
+    forgetBestOrders();
+    int minPrice = PriceTrie.toPrice((int) buyHorizon);
+    PassiveLimits.setInterval(base, NEAR_INTERVAL, minPrice, PriceTrie.toPrice((int) sellHorizon));
+  }
+
+  /** Returns the best order of {@code side} among those of the earlier steps, or NULL. */
+  long findBestOrder(int side) {
+    queueNearOrders();
+    long order = getUnsignedInt(base, getBestOrderField(side));
+    if (order == NULL) {
+      return checkHorizon(side, search.findBestOrder(side));
+    }
+    return Orders.getQuantity(base, order) != 0 ? order : findNextBestOrder(side, order);
+  }
+
+  /** Returns the best order of {@code side}, directly after the removal of {@code lastBest}. */
+  long findNextBestOrder(int side, long lastBest) {
+    return checkHorizon(side, search.findNextOrder(lastBest));
+  }
+
+  /** Must follow each change of a horizon or a queue, except for removals of quantity. */
+  void forgetBestOrders() {
+    putLong(base, BEST_ORDERS, NULL);
+  }
+
+  /** Queues the near orders of the earlier steps. */
+  void queueNearOrders() {
+    if (getUnsignedInt(base, nearOffset + NEAR_LIST) < nursery.getStepOrder()) {
+      runNearPass();
+      finishQueueing();
+    }
+  }
+
+  /** Makes the queues and totals of {@code side} complete up to {@code maxRank}, for a step. */
+  void requireTotals(int side, long maxRank) {
+    if (maxRank > getHorizon(side)) {
+      requireAllLinks();
+    }
+    removals.subtractTombstones();
+  }
+
+  /** Links all orders of the earlier steps, because a step needs them. */
+  void requireAllLinks() {
+    demandCount++;
+    linkAllOrders();
+  }
+
+  /** Links all orders of the earlier steps. With the longest backlog it takes about 1 ms. */
+  void linkAllOrders() {
+    long committedEnd = Math.min(nursery.getCommittedPosition(), nursery.getStepPosition());
+    if (linkPosition < committedEnd) {
+      // The orders that a rollback would restore need their links too.
+      long removalBytes = removals.getSizeBytes();
+      int unused = removals.revertEntries();
+      removals.subtractTombstones();
+      while (linkPosition < committedEnd) {
+        linkChunk(committedEnd);
+        pages.reshapePages();
+      }
+      removals.replayEntries(removalBytes);
+    }
+    linkBacklog(Long.MAX_VALUE);
+  }
+
+  /** Links the oldest records of the backlog. None may have an uncommitted removal and survive. */
+  void linkBacklog(long maxBytes) {
+    long endPosition = linkPosition + Math.min(maxBytes, getBacklogBytes());
+    while (linkPosition < endPosition) {
+      linkChunk(endPosition);
+    }
+  }
+
+  /** Moves the listed survivors into the table. They lay before {@code endPosition}. */
+  void promoteOrders(long survivorBytes, long endPosition) {
+    runPromotionPass(survivorBytes);
+    finishQueueing();
+    linkPosition = Math.max(linkPosition, endPosition);
+  }
+
+  /** Queues an order of a snapshot. */
+  void queueOrder(long order, long rank, int quantity) {
+    queueNode(base, Orders.getNode(base, order), rank, quantity);
+    finishQueueing();
+  }
+
+  private static long getBestOrderField(int side) {
+    return BEST_ORDERS + (long) side * Integer.BYTES;
+  }
+
+  /** Returns the best order of {@code side}, given the best that is queued. */
+  private long checkHorizon(int side, long order) {
+    long rank = order == NULL ? PriceTrie.getWorstRank(side) : Orders.getQueuedRank(base, order);
+    if (rank > getHorizon(side)) {
+      removeHorizons();
+      order = search.findBestOrder(side);
+    }
+    putInt(base, getBestOrderField(side), order);
+    return order;
+  }
+
+  private void removeHorizons() {
+    requireAllLinks();
+    setHorizon(PriceTrie.getWorstRank(BUY));
+    setHorizon(PriceTrie.getWorstRank(SELL));
+    long count = 0;
+    for (long order = nursery.getStepOrder();
+        order != nursery.getEndOrder();
+        order += ORDER_BYTES) {
+      putInt(base, count++ * Integer.BYTES + NEAR_LIST, order);
+    }
+    startBatch(count);
+  }
+
+  private void linkChunk(long maxEndPosition) {
+    long endPosition = Nursery.getScanEnd(linkPosition, maxEndPosition);
+    runLinkPass(Nursery.runSurvivorPass(base, linkPosition, endPosition));
+    finishQueueing();
+    linkPosition = endPosition;
+  }
+
+  private void runNearPass() {
+    long base = this.base;
+    long endOrder = nursery.getStepOrder();
+    long offset = nearOffset;
+    for (long order; (order = getUnsignedInt(base, offset + NEAR_LIST)) < endOrder; offset += 4) {
+      int quantity = Orders.getQuantity(base, order);
+      long owner = Orders.getOwner(base, order);
+      if (quantity != 0 && owner < QUEUED_BIT) {
+        putShort(base, order + OWNER, owner | QUEUED_BIT);
+        queueNode(base, Orders.getNode(base, order), Orders.getNurseryRank(base, order), quantity);
+      }
+    }
+    nearOffset = offset;
+  }
+
+  private void runLinkPass(long survivorBytes) {
+    long base = this.base;
+    for (long item = 0; item != survivorBytes; item += ITEM_BYTES) {
+      long order = getUnsignedInt(base, item + SURVIVOR_LIST);
+      long node = Orders.getNode(base, order);
+      long owner = Orders.getOwner(base, order);
+      putShort(base, order + OWNER, owner | LISTED_BIT | QUEUED_BIT);
+      FirmTable.appendNode(base, node, FirmTable.getRecord(owner));
+      if (owner < QUEUED_BIT) {
+        queueNode(base, node, Orders.getNurseryRank(base, order), Orders.getQuantity(base, order));
+      }
+    }
+  }
+
+  private void runPromotionPass(long survivorBytes) {
+    long base = this.base;
+    for (long item = 0; item != survivorBytes; item += ITEM_BYTES) {
+      long source = getUnsignedInt(base, item + SURVIVOR_LIST);
+      long bucket = getUnsignedInt(base, item + SURVIVOR_LIST + 4);
+      long owner = Orders.getOwner(base, source);
+      int quantity = Orders.getQuantity(base, source);
+      long node =
+          Orders.getNode(
+              base, table.addOrder(bucket, getLong(base, source + KEY), quantity, owner));
+      putLong(base, source + KEY, 0);
+      putInt(base, source + QUANTITY, 0);
+      if ((owner & LISTED_BIT) == 0) {
+        FirmTable.appendNode(base, node, FirmTable.getRecord(owner));
+      } else {
+        Orders.moveLinks(base, Orders.getNode(base, source) + FIRM_LINKS, node + FIRM_LINKS);
+      }
+      if (owner < QUEUED_BIT) {
+        queueNode(base, node, Orders.getNurseryRank(base, source), quantity);
+      } else {
+        long sourceNode = Orders.getNode(base, source);
+        putLong(base, node + RANK, getLong(base, sourceNode + RANK));
+        Orders.moveLinks(base, sourceNode, node);
+      }
+    }
+  }
+
+  /** Appends {@code node} to its leaf if that is cached, and otherwise to the uncached list. */
+  private void queueNode(long base, long node, long rank, int quantity) {
+    putInt(base, node + RANK, rank);
+    long cached = getLong(base, PriceTrie.getCacheEntry(rank));
+    if ((int) cached == (int) rank) {
+      PriceTotals.addToTotal(base, cached >>> 32, PriceTotals.packOrder(quantity));
+      PriceTrie.appendNode(base, node, cached >>> 32);
+    } else {
+      putLong(base, uncachedBytes + UNCACHED_LIST, node | PriceTrie.getDirectoryEntry(rank) << 32);
+      uncachedBytes += ITEM_BYTES;
+    }
+  }
+
+  private void finishQueueing() {
+    forgetBestOrders();
+    if (uncachedBytes != 0) {
+      queueUncachedNodes(uncachedBytes);
+      uncachedBytes = 0;
+    }
+  }
+
+  private void queueUncachedNodes(long endItem) {
+    long base = this.base;
+    while (runDescentPass(base, endItem)) {}
+    prefetcher.consumeSum(runTailPrefetchPass(base, endItem));
+    for (long item = 0; item != endItem; item += ITEM_BYTES) {
+      long node = getUnsignedInt(base, item + UNCACHED_LIST);
+      long leaf = getUnsignedInt(base, item + UNCACHED_LIST + 4);
+      PriceTotals.addToTotal(
+          base, leaf, PriceTotals.packOrder(Orders.getQuantityOfNode(base, node)));
+      PriceTrie.appendNode(base, node, leaf);
+      pages.recordAppend(leaf, getUnsignedInt(base, node + RANK));
+    }
+  }
+
+  /** Descends one trie level for each uncached node, and returns whether any entry changed. */
+  private static boolean runDescentPass(long base, long endItem) {
+    long changes = 0;
+    for (long item = 0; item != endItem; item += ITEM_BYTES) {
+      long rank = getUnsignedInt(base, getUnsignedInt(base, item + UNCACHED_LIST) + RANK);
+      long entry = getUnsignedInt(base, item + UNCACHED_LIST + 4);
+      long child = PriceTrie.descendOnce(base, entry, rank);
+      putInt(base, item + UNCACHED_LIST + 4, child);
+      changes |= child ^ entry;
+    }
+    return changes != 0;
+  }
+
+  /** Loads the newest node of each uncached node's leaf. */
+  private static int runTailPrefetchPass(long base, long endItem) {
+    int sum = 0;
+    for (long item = 0; item != endItem; item += ITEM_BYTES) {
+      long leaf = getUnsignedInt(base, item + UNCACHED_LIST + 4);
+      sum += getInt(base, getUnsignedInt(base, leaf + PREVIOUS));
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.novara.book;
+
+import static dev.novara.protocol.OrderFlags.BUY;
+import static dev.novara.protocol.OrderFlags.SELL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The default policy, on a book whose newest asks are far and wait in the backlog. */
+final class LazyLinkTest {
+  private static final int NEAR_ORDER_COUNT = 4000;
+  private static final int FAR_ORDER_COUNT = 2000;
+  private static final int NEAR_PRICE = 100;
+  private static final int FAR_PRICE = 200;
+  private static final int FAR_FIRM = 1;
+  private static final int TAKER_FIRM = 2;
+
+  private final BookDriver driver = new BookDriver(50_000);
+  private final OrderBook book = driver.book;
+
+  @BeforeEach
+  void createBacklog() {
+    addAsks(0, NEAR_PRICE, NEAR_ORDER_COUNT);
+    addAsks(FAR_FIRM, FAR_PRICE, FAR_ORDER_COUNT);
+    assertThat(getBacklogCount()).isGreaterThanOrEqualTo(FAR_ORDER_COUNT);
+    assertThat(
+            Orders.isQueued(
+                book.getRecords().getRecord(0) - Layout.STEP_RECORDS, book.findOrder(FAR_FIRM, 1)))
+        .isFalse();
+  }
+
+  @AfterEach
+  void closeBook() {
+    driver.close();
+  }
+
+  @Test
+  void takerWithinTheHorizonDoesNotNeedTheBacklog() {
+    assertThat(driver.applyOrder(TAKER_FIRM, OrderType.MARKET, BUY, 0, 5).code())
+        .isEqualTo(ResultCode.FILLED);
+    assertThat(driver.applyOrder(TAKER_FIRM, OrderType.FOK, BUY, NEAR_PRICE, 5).code())
+        .isEqualTo(ResultCode.FILLED);
+    assertThat(book.getBestPrice(SELL)).isEqualTo(NEAR_PRICE);
+    assertThat(book.getLinker().getDemandCount()).isZero();
+  }
+
+  @Test
+  void sweepPastTheHorizonFillsTheFarOrdersByTime() {
+    var steps = new StepBatch(1);
+    steps.add(TAKER_FIRM, OrderType.MARKET, BUY, 1, 0, Integer.MAX_VALUE, 0);
+    List<Long> makerIds = new ArrayList<>();
+    book.applyInBatches(
+        steps,
+        new BatchListener() {
+          @Override
+          public void onBatch(int firstIndex, int stepCount) {}
+
+          @Override
+          public void onResume(int index) {
+            EventBatch events = book.getEvents();
+            for (int event = 0; event < events.getCount(); event++) {
+              if (events.getKind(event) == EventBatch.TRADE
+                  && events.getMakerFirm(event) == FAR_FIRM) {
+                makerIds.add(events.getMakerOrderId(event));
+              }
+            }
+          }
+        });
+    assertThat(makerIds).isEqualTo(LongStream.rangeClosed(1, FAR_ORDER_COUNT).boxed().toList());
+  }
+
+  @Test
+  void rollbackRestoresAFarOrderThatWasCanceledBeforeTheBacklogWasLinked() {
+    var steps = new StepBatch(2);
+    steps.add(FAR_FIRM, OrderType.CANCEL, 0, FAR_ORDER_COUNT + 1, 0, 0, 7);
+    steps.add(TAKER_FIRM, OrderType.MASS_CANCEL, 0, 1, 0, 0, 0);
+    book.getRecords().copyFromWords(steps.getWords(), 0, 2);
+    assertThat(book.applyBatch(2, Integer.MAX_VALUE)).isEqualTo(2);
+    assertThat(book.getDepth(SELL, 2).getLast().quantity()).isEqualTo(FAR_ORDER_COUNT - 1);
+    book.rollback();
+    assertThat(book.getDepth(SELL, 2).getLast().quantity()).isEqualTo(FAR_ORDER_COUNT);
+    assertThat(book.getOpenOrders(FAR_FIRM).stream().map(RestingOrder::clientOrderId))
+        .isEqualTo(LongStream.rangeClosed(1, FAR_ORDER_COUNT).boxed().toList());
+  }
+
+  @Test
+  void backlogStaysEmptyAfterAStepHasNeededIt() {
+    driver.applyOrder(0, OrderType.MASS_CANCEL, 0, 0, 0);
+    addAsks(FAR_FIRM, FAR_PRICE, FAR_ORDER_COUNT);
+    assertThat(getBacklogCount()).isZero();
+  }
+
+  @Test
+  void idleCommitsEmptyTheBacklog() {
+    for (int count = 0; count < NEAR_ORDER_COUNT + FAR_ORDER_COUNT; count += 16) {
+      book.commit();
+    }
+    assertThat(getBacklogCount()).isZero();
+    assertThat(book.getNewestOrderId(FAR_FIRM)).isEqualTo(FAR_ORDER_COUNT);
+  }
+
+  private long getBacklogCount() {
+    return book.getLinker().getBacklogBytes() / Layout.ORDER_BYTES;
+  }
+
+  private void addAsks(int firm, int price, int count) {
+    var steps = new StepBatch(count);
+    for (int index = 1; index <= count; index++) {
+      steps.add(firm, OrderType.LIMIT, SELL, book.getLastOrderId(firm) + index, price, 1, 0);
+    }
+    book.applyAll(steps);
+  }
+}
