@@ -67,7 +67,8 @@ The cost is proportional to the quiet requests, if a round first checks whether 
 | Shedding by time | 10.5M/s | 60% |
 | Quiet rounds | 9.9-10.1M/s | 12-13% |
 
-Lost rounds and freezes cause about half of those 12%.
+Lost rounds and freezes cause about half of those 12%. At first every idle lane was quiet at any load. That raised the BUSY share of `race.toml` from 24% to 54%, because all of its lanes are idle between two races.
+Lanes are now quiet only after an interval of sustained overload.
 
 I expected quiet rounds to replace the flood's short rounds too. They lost there, because the short rounds of a flood read few changed tails, and so have a small fixed cost themselves. Two lanes flood with about 15M/s each:
 

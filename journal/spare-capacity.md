@@ -33,6 +33,7 @@ Variants took turns of 8 ms in one engine. The noise is about 0.3 points at 5M/s
 | A cutoff up to 100 ns before the sweep instead of 400, if the next round would have under 600 ns to spare | 4.4 to 3.9% | 14.1 to 13.1% | Yes |
 | A reserve of 1,200 ns instead of 900 | 3.9 to 3.4% | 13.1 to 13.3% | Yes |
 | A guard moves the cutoff to 2 µs before the present, not to the present | 4.0 to 3.9% | 14.1 to 13.1% | Yes |
+| Shedding before a sweep once the cutoff is 400 ns older than planned, not 850 | 3.9 to 3.7% | 13.1 to 13.0% | Yes; it gains about a point in a race |
 | A reserve of 650 ns | 3.9 to 4.5% | 13.1 to 15.4% | |
 | A fixed cost of 0 steps instead of 6 | 3.9 to 4.3% | 13.1 to 15.3% | |
 | A deadline 150 ns earlier, or 100 ns later | 4.0%; 4.0% | 13.1%; 12.8% | |

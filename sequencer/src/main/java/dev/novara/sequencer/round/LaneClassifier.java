@@ -8,12 +8,15 @@ package dev.novara.sequencer.round;
  * other lanes fit into rounds that shed nothing by time. Such rounds apply a fifth to a third less,
  * so an overload on many lanes is not a flood.
  *
- * <p>Outside a flood, the requests of <i>quiet lanes</i> get a round of their own instead of being
- * shed by time. It costs about five steps of other lanes, so these lanes together send at most a
- * hundredth of what is applied.
+ * <p>In any other overload, the requests of <i>quiet lanes</i> get a round of their own instead of
+ * being shed by time. It costs about five steps of other lanes, so these lanes together send at
+ * most a hundredth of what is applied.
  */
 final class LaneClassifier {
   private static final int STEPS_PER_QUIET_REQUEST = 100;
+
+  /** An interval with fewer steps had at most short bursts, whose lanes it says little about. */
+  private static final int MIN_OVERLOAD_STEPS = 10_000;
 
   private final long[] receivedCounts;
   private final long[] intervalCounts;
@@ -47,12 +50,12 @@ final class LaneClassifier {
       otherCount += count <= maxOtherCount / 2 ? count : 0;
       candidateCount += count > 0 && count <= quietBudget ? 1 : 0;
     }
-    boolean isFlood =
-        totalCount > stepCount * 5 / 4 && otherCount > 0 && otherCount <= maxOtherCount;
+    boolean isOverload = stepCount >= MIN_OVERLOAD_STEPS && totalCount > stepCount * 5 / 4;
+    boolean isFlood = isOverload && otherCount > 0 && otherCount <= maxOtherCount;
     floodingLanes = isFlood ? findLanesAbove(maxOtherCount / 2) : 0;
     long allLanes = -1L >>> -intervalCounts.length;
-    quietLanes =
-        isFlood ? 0 : allLanes & ~findLanesAbove(quietBudget / Math.max(candidateCount, 1));
+    long maxQuietCount = quietBudget / Math.max(candidateCount, 1);
+    quietLanes = isOverload && !isFlood ? allLanes & ~findLanesAbove(maxQuietCount) : 0;
   }
 
   /** Returns a bit for each lane that causes a flood, or 0 if there is no flood. */

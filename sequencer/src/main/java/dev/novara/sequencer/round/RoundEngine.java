@@ -282,7 +282,8 @@ public final class RoundEngine implements Agent {
     }
     boolean isQuietRound = planner.isQuietRound();
     long newCutoffNanos = planner.chooseCutoff(startNanos, endNanos);
-    if (newCutoffNanos > startNanos && sweeper.hasNewRequests(classifier.getQuietLanes())) {
+    // The call is unconditional, so that it is compiled and cached before an overload.
+    if (sweeper.hasNewRequests(newCutoffNanos > startNanos ? classifier.getQuietLanes() : 0)) {
       newCutoffNanos = planner.planQuietRound(startNanos, endNanos);
     }
     boolean isWon = commit(newCutoffNanos, endNanos, isDryRun ? 0 : stepCount);

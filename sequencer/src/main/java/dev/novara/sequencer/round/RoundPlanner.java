@@ -93,7 +93,7 @@ final class RoundPlanner {
     commitAgeNanos = timing.commitAgeNanos();
     minReserveNanos = commitAgeNanos / 12;
     minWindowNanos = commitAgeNanos / 7;
-    stallMarginNanos = commitAgeNanos / 5;
+    stallMarginNanos = commitAgeNanos / 10;
     marginIncrementNanos = commitAgeNanos / 128f;
     windowNanos = commitAgeNanos / 2;
   }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 final class LaneClassifierTest {
-  private final LaneClassifier classifier = new LaneClassifier(4);
-  private final long[] receivedCounts = new long[4];
+  private final LaneClassifier classifier = new LaneClassifier(7);
+  private final long[] receivedCounts = new long[7];
   private long lastStep;
 
   @Test
@@ -30,9 +30,16 @@ final class LaneClassifierTest {
 
   @Test
   void quietLanesShareOneBudget() {
-    runInterval(100_000, 90_000, 900, 0, 400);
+    runInterval(100_000, 150_000, 900, 0, 400, 24_000, 24_000, 24_000);
 
     assertThat(classifier.getQuietLanes()).isEqualTo(0b1100);
+  }
+
+  @Test
+  void shortBurstLeavesNoLaneQuiet() {
+    runInterval(40, 20, 20, 20, 20);
+
+    assertThat(classifier.getQuietLanes()).isZero();
   }
 
   private void runInterval(long stepCount, long... requestCounts) {
