@@ -138,6 +138,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [After an orderly stop under load, no replica knew that the last steps are final](orderly-stop-omits-final-steps.md)
 - [No bug: a plain copy of a running replica can read as damaged](plain-copy-of-running-replica.md)
 - [A full disk and then a power loss made a replica empty](rewritten-first-group.md)
+- [The thread that limits real-time threads could not preempt them](real-time-limit-cannot-preempt.md)
 - [One power loss lost final steps on disks with a 16 KiB write unit](power-loss-with-16k-write-unit.md)
 - [A power loss lost flushed blocks on disks with a write unit above 16 KiB](power-loss-with-larger-write-unit.md)
 - [`prune` ended every replica whose archive was on another file system](prune-ends-all-replicas.md)
@@ -381,6 +382,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A restarted gateway whose sessions had 7001=Y takes the lead](restart-with-7001-takes-lead.md)
 - [A restored copy of the gateway reported a fill again](restored-gateway-repeats-fill.md)
 - [A gateway that resumes after a stall ends another program's registration](resumed-gateway-ends-registration.md)
+- [A resumed gateway renewed a registration before it had read the session's end](renewal-outruns-end-of-session.md)
 - [A lane that returned from another gateway stopped the first one](returned-lane-stops-gateway.md)
 - [After one `firm add`, each scan for cancel on disconnect read all 4,096 firm numbers](scan-reads-all-firm-numbers.md)
 - [With one replica down, an unused `store` refused Logons for 111 s](search-blocks-logons.md)
@@ -485,6 +487,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 ## Tests and measurement
 
 - [The audit accepted any repeated FIX report with PossResend](audit-accepts-any-possible-resend.md)
+- [The audit took another lane's step for a damaged lane's BUSY request](audit-blames-damaged-lane.md)
 - [The audit took a lost event for a kept one if it was delivered after the restore](audit-dates-lost-events-by-delivery.md)
 - [The audit expected a response to an offer that was never sent](audit-expects-response-to-unsent-offer.md)
 - [A lane's file stayed truncated for up to 43 minutes](audit-outlasts-lane-detachment.md)

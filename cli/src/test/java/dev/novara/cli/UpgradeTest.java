@@ -49,7 +49,17 @@ class UpgradeTest {
           .containsExactlyElementsOf(
               StoredCluster.VERSION_1.readOutput("book.txt").lines().skip(1).toList());
       String signed =
-          runNovara("certificate", "-c", config, "--lane", 1, "--step", 4, "-o", newCertificate)
+          runNovara(
+                  "certificate",
+                  "--timeout-ms=60000",
+                  "-c",
+                  config,
+                  "--lane",
+                  1,
+                  "--step",
+                  4,
+                  "-o",
+                  newCertificate)
               .assertSuccess();
       assertThat(signed.lines().limit(3))
           .containsExactlyElementsOf(

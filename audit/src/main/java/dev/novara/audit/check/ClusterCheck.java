@@ -83,6 +83,7 @@ public final class ClusterCheck {
               history.uncheckedLane == NO_LANE
                   ? List.of()
                   : lanes.get(history.uncheckedLane).getEntries(),
+              firm -> firm % venue.laneCount() == history.uncheckedLane,
               history,
               findings);
       var reference = new LogDigest("the log", findings);

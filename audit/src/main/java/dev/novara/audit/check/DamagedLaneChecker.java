@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Checks the record of a lane whose files were damaged. It can omit anything, but its final results
@@ -16,13 +17,16 @@ import java.util.function.Consumer;
  */
 final class DamagedLaneChecker implements Consumer<LogStep> {
   private final Findings findings;
+  private final IntPredicate isOwnFirm;
   private final TreeMap<Long, List<Entry>> finalsByStep = new TreeMap<>();
 
   /** How often each request was offered, and not answered BUSY. */
   private final Map<Request, Integer> applicableCounts = new HashMap<>();
 
   @SuppressWarnings("EnumOrdinal") // Entries store ordinals.
-  DamagedLaneChecker(List<Entry> entries, RunHistory history, Findings findings) {
+  DamagedLaneChecker(
+      List<Entry> entries, IntPredicate isOwnFirm, RunHistory history, Findings findings) {
+    this.isOwnFirm = isOwnFirm;
     this.findings = findings;
     RunHistory restores = history.delayRestores(entries);
     Map<Long, Request> unanswered = new HashMap<>();
@@ -56,7 +60,8 @@ final class DamagedLaneChecker implements Consumer<LogStep> {
   @Override
   public void accept(LogStep step) {
     Request request = step.request();
-    if (applicableCounts.getOrDefault(request, 1) == 0) {
+    // A request for another lane's firm can equal one of that lane, whose checks cover the step.
+    if (isOwnFirm.test(request.firm()) && applicableCounts.getOrDefault(request, 1) == 0) {
       findings.addViolation(Promise.P2, "the damaged lane got only BUSY for " + step);
     }
     for (Entry result : finalsByStep.getOrDefault(step.step(), List.of())) {

@@ -158,6 +158,13 @@ class DoctoredRecordTest extends CorrectHistory {
   }
 
   @Test
+  void acceptsAnotherLanesStepThatEqualsABusyRequestOfADamagedLane() {
+    var checker = new DamagedLaneChecker(entries, _ -> false, history, findings);
+    checker.accept(new LogStep(3, 2, BUSY_BUY, RESTS));
+    assertThat(findings.getBrokenPromises()).isEmpty();
+  }
+
+  @Test
   void rejectsAFalseFinalResultOfADamagedLane() {
     replaceEntry(REVOCATION, REVOKED_RESPONSE.copyAs(Kind.FINAL, 0));
     assertThat(checkDamagedLane()).containsExactly(Promise.P4);
@@ -170,7 +177,7 @@ class DoctoredRecordTest extends CorrectHistory {
   }
 
   private Set<Promise> checkDamagedLane() {
-    var checker = new DamagedLaneChecker(entries, history, findings);
+    var checker = new DamagedLaneChecker(entries, _ -> true, history, findings);
     log.forEach(checker);
     checker.finish();
     return findings.getBrokenPromises();

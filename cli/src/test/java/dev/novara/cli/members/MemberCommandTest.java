@@ -75,7 +75,8 @@ class MemberCommandTest {
     Path oldCertificate = hosts.resolve("old.certificate");
     long step = Long.parseLong(runCommand("halt").assertSuccess().replaceAll("\\D", ""));
     runCommand("resume").assertSuccess();
-    runCommand("certificate", "--step", step, "-o", oldCertificate).assertSuccess();
+    runCommand("certificate", "--timeout-ms=60000", "--step", step, "-o", oldCertificate)
+        .assertSuccess();
     List<Integer> ports = FreePorts.findPorts(2);
 
     runCommand("member", "replace", "replica2", "--port", ports.get(0), "--feed-port", ports.get(1))
@@ -98,7 +99,8 @@ class MemberCommandTest {
       assertThat(queries.getOpenOrders(0, 0, 0).lastOrderId()).isPositive();
     }
     Path newCertificate = hosts.resolve("new.certificate");
-    runCommand("certificate", "--step", step, "-o", newCertificate).assertSuccess();
+    runCommand("certificate", "--timeout-ms=60000", "--step", step, "-o", newCertificate)
+        .assertSuccess();
     for (Path certificate : List.of(oldCertificate, newCertificate)) {
       runNovara("verify", certificate, "-c", firmFile).assertSuccess();
     }

@@ -61,10 +61,13 @@ class FeedCommandsTest {
               "\"last_applied_id\":\"9223372036854775807\"",
               "\"client_order_id\":\"9223372036854775807\"");
       runCommand("order", "--type=mass_cancel").assertUserError("maximum client order id");
-      runCommand("certificate", "--step=2", "--lane=1", "--output", certificate).assertSuccess();
+      runCommand(
+              "certificate", "--timeout-ms=60000", "--step=2", "--lane=1", "--output", certificate)
+          .assertSuccess();
       assertThat(
               runCommand(
                       "certificate",
+                      "--timeout-ms=60000",
                       "--step=2",
                       "--key-of-firm=0",
                       "--maker-firm=0",
@@ -115,7 +118,14 @@ class FeedCommandsTest {
       runCommand("halt").assertSuccess();
       runCommand("order", "--side=buy", "--price=1", "--quantity=1");
 
-      assertThat(runCommand("certificate", "--step=2", "-o", directory.resolve("cert")).output())
+      assertThat(
+              runCommand(
+                      "certificate",
+                      "--timeout-ms=60000",
+                      "--step=2",
+                      "-o",
+                      directory.resolve("cert"))
+                  .output())
           .contains("type=limit", "halted");
     }
   }
