@@ -76,6 +76,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 
 - [Feed: results from any position](feed.md)
 - [One pass for all subscribers](feed-dispatch.md)
+- [What the applier and the feed server spend](applier-and-feed-cost.md)
 - [Serving pruned steps](archived-feed.md)
 - [Trades and exports of a whole day](parallel-records.md)
 - [Certificates: binding one step without showing the block](certificates.md)

@@ -33,9 +33,34 @@ steps/s that lost. In the two calm rounds of [flush-latency.md](flush-latency.md
 Those runs ended within the first segment, so they paid the cost and saw no gain; the gain is at most the
 0.2 ms above. 964a36f removed it.
 
-## Decision
+## First decision
 
 Direct writes into a growing file. A background thread creates and links the next file, so a roll is one
 write and one flush like any other. Direct I/O bypasses the page cache, so readers get the last 32 MiB from
 a ring in memory. On a file system with a journal, each flush of a growing file also commits the journal.
 That was not measured.
+
+## Zeroed files for bursts
+
+With real-time priority, the flush became the largest part of finality: 0.74 ms of a median of 2.1 ms. A flush into new space took 3.4-3.9 device writes, against 2.1 into written blocks.
+
+| Option | Outcome |
+|---|---|
+| Recycle the files that a compaction replaces | It needs no zeros. But a reader, a backup or a hard link in the archive can still have the old file, and would see it overwritten. Only a light load has compactions. |
+| A fixed circular file for the flushes, with segments written later | It would work at any load, but doubles the bytes of a burst on a disk that five replicas share. Not built. |
+| Zero every segment | It [lost](#a-wrong-guess), and doubles the 16 MB/s that a light load writes all day. |
+| Zero files only while the log is idle | It would look good in a benchmark, which starts idle. A real light load would use the files up before the open. |
+| Keep six zeroed files for bursts, and write them under a light load | Chosen. The format and recovery are unchanged, because a hole reads as zeros too. |
+
+A burst must not wait for the end of the active segment, which at 10M/s lasts as long as the whole open. So the maintenance thread replaces the spare when it sees 1M steps/s, and the writer then rolls at once.
+A load that stays above that rate uses the files up, and is then flushed into new space as before.
+
+`ReplicationBenchmark` at 15M steps/s, with a prototype that zeroed the whole segment before the run. The runs are in their order, and builds used the same disk.
+
+| File | Seal interval | p50, ms | p99, ms | Maximum, ms |
+|---|---|---|---|---|
+| New | 1 ms | 1.6 | 2.8 | 6.3 |
+| Zeroed | 1 ms | 1.1 | 2.9 | 54.4 |
+| Zeroed | 0.5 ms | 1.1 | 1.8 | 5.5 |
+| New | 0.5 ms | 1.8 | 3.1 | 7.7 |
+| Zeroed | 1 ms | 1.2 | 2.6 | 7.0 |

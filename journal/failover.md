@@ -159,3 +159,22 @@ blocks were taken as this cluster's, although no quorum had them. The checker no
 ## Allocation for each status
 
 The selection of an incarnation ran streams for each of 400 statuses a second, on the thread whose garbage stops the rounds. It now runs only after a change.
+
+## An outage that the benchmark caused
+
+After a pause the outage was 21-29 ms, against 19-21 ms for 0.5.0, and single runs had 63, 72 and 200 ms. The takeover itself took 3-7 ms in all of them. Time marks in every process showed that
+`bench` started its clock, and then linked the downcall of `kill(2)`. That took 188 ms in the worst run, on CPUs that it shares with the replicas, and the sequencer served meanwhile. A kill had a delay of 31 ms in the same run.
+So there was no regression in the product that I could find, and the earlier figures of `failover_ms` on one host are too high by an unknown amount. The call is now linked when a process starts, and the clock is read just before it.
+
+The wait for a stopped process was half of what remained. It is now 3 ms instead of 10 ms: nothing stops a process by accident, and a frozen or starved one keeps its longer limits.
+
+| Part of an outage in the open, in ms | Two kills | Four pauses |
+|---|---|---|
+| Until the heartbeat is 0.5 ms overdue. A pause starts only when one thread of the process gets a CPU. | 0.9-1.0 | 0.9-3.6 |
+| Until the candidacy | 0.2 | 2.8-3.1 |
+| Grants, with one flush | 1.0-1.2 | 1.3-2.1, in three |
+| Confirmations, the adopted tail and the first response | 0.8 | 2.1-6.8, in three |
+| `failover_ms` | 3.1, 3.1 | 8.4, 9.1, 14.8, 687 |
+
+In the pause of 687 ms, the flushes of all replicas had stalled for 950 ms. That is the time after which the kernel runs a normal thread behind a real-time one. That build's limiter
+still had the priority of the threads that it limits, which is the likely cause. In the one of 14.8 ms, the fetch of two blocks took 5 ms, and I did not find why.

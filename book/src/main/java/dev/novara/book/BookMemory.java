@@ -1,11 +1,6 @@
 package dev.novara.book;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import dev.novara.protocol.runtime.Libc;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.invoke.MethodHandle;
+import dev.novara.protocol.runtime.HugePages;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
@@ -16,8 +11,6 @@ import org.agrona.UnsafeApi;
  */
 final class BookMemory implements AutoCloseable {
   private static final int PAGE_BYTES = 4096;
-  private static final int HUGE_PAGE_BYTES = 2 << 20;
-  private static final int MADV_HUGEPAGE = 14;
 
   /**
    * No safepoint can start during one call of setMemory or copyMemory, so each takes under a
@@ -31,13 +24,13 @@ final class BookMemory implements AutoCloseable {
   /** The content is undefined until {@link #clear}. */
   BookMemory(long minSizeBytes) {
     // Two huge pages would be a third more than a small book needs.
-    boolean usesHugePages = minSizeBytes >= 2 * HUGE_PAGE_BYTES;
-    long alignment = usesHugePages ? HUGE_PAGE_BYTES : PAGE_BYTES;
+    boolean usesHugePages = minSizeBytes >= 2 * HugePages.PAGE_BYTES;
+    long alignment = usesHugePages ? HugePages.PAGE_BYTES : PAGE_BYTES;
     long sizeBytes = BitUtil.align(minSizeBytes, alignment);
     allocationAddress = UnsafeApi.allocateMemory(sizeBytes + alignment);
     baseAddress = BitUtil.align(allocationAddress, alignment);
     if (usesHugePages) {
-      requestHugePages(baseAddress, sizeBytes);
+      HugePages.requestForRange(baseAddress, sizeBytes);
     }
   }
 
@@ -104,16 +97,5 @@ final class BookMemory implements AutoCloseable {
   public void close() {
     UnsafeApi.freeMemory(allocationAddress);
     allocationAddress = 0;
-  }
-
-  /** The result is ignored: a kernel without transparent huge pages only makes the book slower. */
-  private static void requestHugePages(long address, long sizeBytes) {
-    MethodHandle madvise =
-        Libc.findFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
-    try {
-      madvise.invokeExact(address, sizeBytes, MADV_HUGEPAGE);
-    } catch (Throwable throwable) {
-      throw new IllegalStateException("madvise downcall failed", throwable);
-    }
   }
 }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The JVM ignores a compile command whose method was renamed, and the code then runs slower. */
 class CompileCommandTest {
   @ParameterizedTest
-  @ValueSource(strings = {"common", "sequencer"})
+  @ValueSource(strings = {"common", "replica", "sequencer"})
   void eachCommandNamesAMethodThatExists(String role) throws IOException {
     Path file = Path.of(System.getProperty("novara.home"), "conf", "jvm", role + ".options");
     List<String> patterns =

@@ -31,6 +31,9 @@ final class DeferredBlockQueue implements ResultSink, AutoCloseable {
   /** Enough for a ring's retained records if all of them are events. */
   private static final int BYTES_PER_RING_RECORD = 32;
 
+  /** The memory for this many events holds about three times as many usual records. */
+  private static final int MAX_RING_RECORDS = 1 << 20;
+
   /** {@code startPosition} counts bytes, and {@code firstRecord} records, of all earlier blocks. */
   private record Block(long startPosition, long endPosition, long firstRecord, long lastStep) {}
 
@@ -48,7 +51,7 @@ final class DeferredBlockQueue implements ResultSink, AutoCloseable {
   DeferredBlockQueue(FeedRecordRing ring) {
     this.ring = ring;
     writer = new RecordWriter(ring);
-    capacityBytes = Math.multiplyExact(ring.getCapacity(), BYTES_PER_RING_RECORD);
+    capacityBytes = Math.min(ring.getCapacity(), MAX_RING_RECORDS) * BYTES_PER_RING_RECORD;
     int sizeBytes = capacityBytes + Math.min(capacityBytes, BlockHeader.MAX_BLOCK_BYTES);
     buffer = new UnsafeBuffer(UnsafeApi.allocateMemory(sizeBytes), sizeBytes);
     // Touches every page now, so that the process does not grow under load.

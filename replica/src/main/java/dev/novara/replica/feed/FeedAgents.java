@@ -102,7 +102,7 @@ public final class FeedAgents implements AutoCloseable {
     try {
       network.listen(config.replicas().get(replicaIndex).getFeedAddress());
       return new FeedAgents(
-          FeedSettings.createDefault(config.snapshotIntervalSteps()),
+          FeedSettings.createDefault(config.snapshotIntervalSteps(), config.idleMode()),
           config.venue(),
           replicaIndex,
           directory,

@@ -3,8 +3,11 @@ package dev.novara.replica.feed;
 import static dev.novara.protocol.feed.FeedRecord.STEP_WORD;
 
 import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.runtime.HugePages;
 import java.lang.invoke.VarHandle;
+import java.util.Objects;
 import org.agrona.BitUtil;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.UnsafeApi;
 
 /**
@@ -15,9 +18,13 @@ import org.agrona.UnsafeApi;
 final class FeedRecordRing implements AutoCloseable {
   static final long NOT_FOUND = -1;
 
+  /** A record, and a copy of its header word in a dense array. */
+  private static final int SLOT_BYTES = FeedRecord.BYTES + Long.BYTES;
+
   private final int capacity;
   private final long allocationAddress;
   private final long address;
+  private final long headersAddress;
   private long writePosition;
   private long writeLimit;
   private boolean isClosed;
@@ -33,9 +40,16 @@ final class FeedRecordRing implements AutoCloseable {
       throw new IllegalArgumentException("capacity must be a power of two from 64: " + capacity);
     }
     this.capacity = capacity;
-    allocationAddress = UnsafeApi.allocateMemory((capacity + 1L) * FeedRecord.BYTES);
+    long sizeBytes = (long) capacity * SLOT_BYTES;
+    boolean usesHugePages = sizeBytes >= HugePages.PAGE_BYTES;
     // Each record is one cache line.
-    address = BitUtil.align(allocationAddress, (long) FeedRecord.BYTES);
+    long alignment = usesHugePages ? HugePages.PAGE_BYTES : FeedRecord.BYTES;
+    allocationAddress = UnsafeApi.allocateMemory(sizeBytes + alignment);
+    address = BitUtil.align(allocationAddress, alignment);
+    headersAddress = address + (long) capacity * FeedRecord.BYTES;
+    if (usesHugePages) {
+      HugePages.requestForRange(address, sizeBytes);
+    }
   }
 
   int getCapacity() {
@@ -54,7 +68,7 @@ final class FeedRecordRing implements AutoCloseable {
   void restart(long firstStep) {
     if (writePosition == 0) {
       // Touches every page now, so that the process does not grow under load.
-      UnsafeApi.setMemory(address, (long) capacity * FeedRecord.BYTES, (byte) 0);
+      UnsafeApi.setMemory(address, (long) capacity * SLOT_BYTES, (byte) 0);
     }
     writePosition++;
     writeLimit = writePosition;
@@ -78,6 +92,7 @@ final class FeedRecordRing implements AutoCloseable {
       // Readers must see the new oldest position before any store that overwrites a record.
       VarHandle.storeStoreFence();
     }
+    UnsafeApi.putLong(getHeaderAddress(writePosition), header);
     long recordAddress = getAddress(writePosition++);
     UnsafeApi.putLong(recordAddress, step);
     UnsafeApi.putLong(recordAddress + 8, header);
@@ -111,6 +126,22 @@ final class FeedRecordRing implements AutoCloseable {
 
   long getWord(long position, int wordIndex) {
     return UnsafeApi.getLong(getAddress(position) + (long) wordIndex * Long.BYTES);
+  }
+
+  /** Copies a record. Its words are little-endian, as on each supported CPU. */
+  void copyRecord(long position, MutableDirectBuffer target, int offset) {
+    Objects.checkFromIndexSize(offset, FeedRecord.BYTES, target.capacity());
+    UnsafeApi.copyMemory(
+        null,
+        getAddress(position),
+        target.byteArray(),
+        target.addressOffset() + offset,
+        FeedRecord.BYTES);
+  }
+
+  /** Returns the header word without loading the record's cache line. */
+  long getHeader(long position) {
+    return UnsafeApi.getLong(getHeaderAddress(position));
   }
 
   /** Returns whether the words that this thread has read from {@code position} on are valid. */
@@ -151,6 +182,10 @@ final class FeedRecordRing implements AutoCloseable {
       isClosed = true;
       UnsafeApi.freeMemory(allocationAddress);
     }
+  }
+
+  private long getHeaderAddress(long position) {
+    return headersAddress + (position & (capacity - 1)) * Long.BYTES;
   }
 
   private long getAddress(long position) {

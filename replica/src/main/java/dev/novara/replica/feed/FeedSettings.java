@@ -1,5 +1,7 @@
 package dev.novara.replica.feed;
 
+import dev.novara.protocol.runtime.IdleMode;
+
 /**
  * Sizes and intervals of a replica's applier and feed.
  *
@@ -26,12 +28,13 @@ public record FeedSettings(
   /** The longest sleep of a worker that the server does not signal. It also delays a stop. */
   static final long WORKER_IDLE_NANOS = 100_000_000;
 
-  public static FeedSettings createDefault(long snapshotIntervalSteps) {
+  /** The live ring of a spinning cluster takes 288 MiB, and holds a third of a second at 10M/s. */
+  public static FeedSettings createDefault(long snapshotIntervalSteps, IdleMode idleMode) {
     return new FeedSettings(
         snapshotIntervalSteps,
         60_000_000_000L,
         5_000_000,
-        1 << 20,
+        idleMode == IdleMode.SPIN ? 1 << 22 : 1 << 20,
         64,
         1 << 18,
         2,

@@ -1,5 +1,6 @@
 package dev.novara.replica.feed;
 
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -10,13 +11,21 @@ import org.agrona.UnsafeApi;
 final class PositionSet implements AutoCloseable {
   private static final int WORD_SHIFT = 6;
 
+  private static final int LINES_PER_PAGE = 64;
+
   private final long wordMask;
+  private final long allocationAddress;
   private final long address;
 
-  /** {@code ringCapacity} is a power of two, and at least the bits of one word. */
-  PositionSet(int ringCapacity) {
+  /**
+   * {@code ringCapacity} is a power of two, and at least the bits of one word. The words of one
+   * position in sets with consecutive values of {@code setIndex} do not evict each other.
+   */
+  PositionSet(int ringCapacity, int setIndex) {
     wordMask = ringCapacity / Long.SIZE - 1L;
-    address = UnsafeApi.allocateMemory(ringCapacity / Byte.SIZE);
+    long offset = (long) (setIndex % LINES_PER_PAGE) * BitUtil.CACHE_LINE_LENGTH;
+    allocationAddress = UnsafeApi.allocateMemory(offset + ringCapacity / Byte.SIZE);
+    address = allocationAddress + offset;
     UnsafeApi.setMemory(address, ringCapacity / Byte.SIZE, (byte) 0);
   }
 
@@ -38,6 +47,24 @@ final class PositionSet implements AutoCloseable {
     return endPosition;
   }
 
+  /**
+   * Lists the lowest members from {@code position} on, as far as they fit, and returns the count.
+   */
+  int listPositions(long position, long endPosition, long[] members) {
+    int count = 0;
+    for (long next = position; next < endPosition; next = getNextWordStart(next)) {
+      long bits = UnsafeApi.getLong(getWordAddress(next)) >>> next;
+      for (; bits != 0; bits &= bits - 1) {
+        long member = next + Long.numberOfTrailingZeros(bits);
+        if (member >= endPosition || count == members.length) {
+          return count;
+        }
+        members[count++] = member;
+      }
+    }
+    return count;
+  }
+
   /** Removes the members from {@code position} to before {@code endPosition}. */
   void removeRange(long position, long endPosition) {
     for (long next = position; next < endPosition; next = getNextWordStart(next)) {
@@ -52,7 +79,7 @@ final class PositionSet implements AutoCloseable {
 
   @Override
   public void close() {
-    UnsafeApi.freeMemory(address);
+    UnsafeApi.freeMemory(allocationAddress);
   }
 
   private static long getNextWordStart(long position) {

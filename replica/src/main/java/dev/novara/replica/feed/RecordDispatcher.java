@@ -28,17 +28,31 @@ final class RecordDispatcher implements AutoCloseable {
   private static final int FIRST_REJECTION_TOPIC = UNREAD_TOPIC + 1;
   private static final int TOPIC_COUNT = FIRST_REJECTION_TOPIC + Limits.MAX_LANES;
 
+  /** The types of the steps whose topic is not their firm, as a bit set. */
+  private static final int FIRMLESS_TYPES = 1 << OrderType.CONTROL | 1 << OrderType.MALFORMED;
+
+  private static final int BATCH_RECORDS = 1024;
+
   private final FeedRecordRing ring;
   private final PositionSet[][] setsByTopic = new PositionSet[TOPIC_COUNT][];
   private final List<Member> members = new ArrayList<>();
 
+  /** By the firm field of a header: 1 if its topic may have a member, and otherwise 0. */
+  private final byte[] firmFlags = new byte[EventBatch.NO_FIRM + 1];
+
+  private final long[] batch = new long[BATCH_RECORDS];
+
   /** The records before it are dispatched. */
   private long endPosition;
+
+  /** Keeps the compiler from removing the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
 
   /** One subscriber's share of the records. */
   final class Member {
     private final int[] topics;
-    private final PositionSet positions = new PositionSet(ring.getCapacity());
+    private final PositionSet positions = new PositionSet(ring.getCapacity(), members.size());
 
     /** The records before it were not dispatched to this member. */
     private final long startPosition = endPosition;
@@ -64,6 +78,19 @@ final class RecordDispatcher implements AutoCloseable {
       return position < startPosition ? position : positions.findNextPosition(position, limit);
     }
 
+    /**
+     * Loads the records of the next candidates. They are listed first, because the mispredicted
+     * branches of the search would keep their cache misses from overlapping.
+     */
+    void prefetchCandidates(long position, long limit) {
+      int count = position < startPosition ? 0 : positions.listPositions(position, limit, batch);
+      long checksum = 0;
+      for (int index = 0; index < count; index++) {
+        checksum += ring.getWord(batch[index], FeedRecord.STEP_WORD);
+      }
+      prefetchChecksum += checksum;
+    }
+
     /** The records in the range must have been intact when the member read them. */
     void consumeRange(long position, long limit) {
       positions.removeRange(position, limit);
@@ -73,6 +100,7 @@ final class RecordDispatcher implements AutoCloseable {
   RecordDispatcher(FeedRecordRing ring) {
     this.ring = ring;
     Arrays.fill(setsByTopic, new PositionSet[0]);
+    firmFlags[EventBatch.NO_FIRM] = 1;
   }
 
   static int getRejectionTopic(int lane) {
@@ -89,7 +117,7 @@ final class RecordDispatcher implements AutoCloseable {
     for (int topic : topics) {
       PositionSet[] sets = Arrays.copyOf(setsByTopic[topic], setsByTopic[topic].length + 1);
       sets[sets.length - 1] = member.positions;
-      setsByTopic[topic] = sets;
+      replaceSets(topic, sets);
     }
     return member;
   }
@@ -106,8 +134,11 @@ final class RecordDispatcher implements AutoCloseable {
     long limit = ring.getEndPosition();
     for (long position = Math.max(endPosition, limit - ring.getCapacity());
         position < limit;
-        position++) {
-      dispatchRecord(position);
+        position += BATCH_RECORDS) {
+      int count = selectRecords(position, (int) Math.min(BATCH_RECORDS, limit - position));
+      for (int index = 0; index < count; index++) {
+        dispatchRecord(batch[index]);
+      }
     }
     endPosition = limit;
   }
@@ -118,8 +149,23 @@ final class RecordDispatcher implements AutoCloseable {
     members.clear();
   }
 
+  /** Lists the records that may concern a member, without a branch, and returns their count. */
+  private int selectRecords(long firstPosition, int recordCount) {
+    int count = 0;
+    for (int index = 0; index < recordCount; index++) {
+      long header = ring.getHeader(firstPosition + index);
+      int eventFlag = -FeedRecord.unpackKind(header) >>> 31;
+      batch[count] = firstPosition + index;
+      count +=
+          firmFlags[StepBatch.unpackFirm(header)]
+              | (eventFlag & firmFlags[FeedRecord.unpackMakerFirm(header)])
+              | ((eventFlag ^ 1) & (FIRMLESS_TYPES >>> StepBatch.unpackType(header)));
+    }
+    return count;
+  }
+
   private void dispatchRecord(long position) {
-    long header = ring.getWord(position, FeedRecord.HEADER_WORD);
+    long header = ring.getHeader(position);
     int topic = getFirmTopic(StepBatch.unpackFirm(header));
     if (FeedRecord.unpackKind(header) == RecordChunks.KIND) {
       addPosition(topic, position);
@@ -163,10 +209,18 @@ final class RecordDispatcher implements AutoCloseable {
 
   private void removeFromTopics(Member member) {
     for (int topic : member.topics) {
-      setsByTopic[topic] =
+      replaceSets(
+          topic,
           Arrays.stream(setsByTopic[topic])
               .filter(set -> !set.equals(member.positions))
-              .toArray(PositionSet[]::new);
+              .toArray(PositionSet[]::new));
+    }
+  }
+
+  private void replaceSets(int topic, PositionSet[] sets) {
+    setsByTopic[topic] = sets;
+    if (topic < Limits.MAX_FIRMS) {
+      firmFlags[topic] = (byte) Math.min(1, sets.length);
     }
   }
 }

@@ -158,9 +158,7 @@ final class RecordRedactor {
   }
 
   private void copyWords(FeedRecordRing ring, long position, int offset) {
-    for (int wordIndex = 0; wordIndex < FeedRecord.WORD_COUNT; wordIndex++) {
-      putWord(offset, wordIndex, ring.getWord(position, wordIndex));
-    }
+    ring.copyRecord(position, buffer, offset);
   }
 
   private void putWord(int offset, int wordIndex, long value) {

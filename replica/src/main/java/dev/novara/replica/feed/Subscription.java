@@ -243,6 +243,9 @@ final class Subscription {
     long step = nextStep;
     long recordIndex = nextRecordIndex;
     long scanPosition = findCandidate(member, position, scanLimit);
+    if (member != null) {
+      member.prefetchCandidates(scanPosition, scanLimit);
+    }
     int stepIndex = RecordChunks.getStepIndex(filter);
     int length = RECORDS_OFFSET;
     for (int count = 0;

@@ -6,6 +6,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
@@ -114,7 +115,7 @@ final class ApplierBenchmark {
 
   private static Applier createApplier(
       ReplicaDirectory directory, VenueSettings venue, boolean hasSubscribers) {
-    var settings = FeedSettings.createDefault(Long.MAX_VALUE / 2);
+    var settings = FeedSettings.createDefault(Long.MAX_VALUE / 2, IdleMode.SPIN);
     var applier =
         new Applier(
             settings, venue, 0, directory, SystemNanoClock.INSTANCE, Counters.createInMemory());
