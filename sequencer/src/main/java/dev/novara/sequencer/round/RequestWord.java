@@ -1,6 +1,7 @@
 package dev.novara.sequencer.round;
 
 import dev.novara.protocol.lane.LaneLayout;
+import org.agrona.UnsafeApi;
 
 /**
  * Names a request that a sweep has selected.
@@ -16,6 +17,8 @@ final class RequestWord {
   static final long NO_PERMIT = 1L << 39;
   static final long TAG_BITS = -1L << LaneLayout.TAG_SHIFT;
 
+  private static final int LANE_MASK = 0x3F;
+
   private RequestWord() {}
 
   /** Returns the word of a ring's first slot with the tag 0, to which a position is added. */
@@ -29,6 +32,13 @@ final class RequestWord {
   }
 
   static int getLane(long request) {
-    return (int) (request >>> Integer.SIZE) & 0x3F;
+    return (int) (request >>> Integer.SIZE) & LANE_MASK;
+  }
+
+  /**
+   * Returns the lane of the word at {@code address}, with fewer instructions than {@link #getLane}.
+   */
+  static long readLane(long address) {
+    return UnsafeApi.getInt(address + Integer.BYTES) & LANE_MASK;
   }
 }

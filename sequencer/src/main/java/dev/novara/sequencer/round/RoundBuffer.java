@@ -151,8 +151,8 @@ final class RoundBuffer {
   /** Ends the round. The admitted requests that have no response count against no rate. */
   void endRound() {
     long tables = base;
-    for (long index = 0, end = answeredCount; index != end; index++) {
-      long lane = RequestWord.getLane(getWord(tables, OPEN_REQUESTS, index));
+    for (int index = 0, end = answeredCount; index < end; index++) {
+      long lane = RequestWord.readLane(getAddress(tables, OPEN_REQUESTS, index));
       putWord(tables, APPLIED_COUNTS, lane, getWord(tables, APPLIED_COUNTS, lane) + 1);
     }
     for (int index = answeredCount; index != admittedCount; index++) {

@@ -18,6 +18,7 @@ final class RoundMemory {
   /** A loop can read or write this far beyond the end of a list. */
   static final int PADDING_BYTES = 16 * Long.BYTES;
 
+  /** By lane, the address of its tail word. Beyond the last lane, that of {@link #ZEROS}. */
   static final int TAIL_ADDRESSES = 0;
 
   /**
@@ -27,6 +28,9 @@ final class RoundMemory {
   static final int EVEN_COPIES = TAIL_ADDRESSES + LANE_TABLE_BYTES;
 
   static final int ODD_COPIES = EVEN_COPIES + LANE_TABLE_BYTES;
+
+  /** Two words that are never written. */
+  private static final int ZEROS = ODD_COPIES + LANE_TABLE_BYTES + 2 * Long.BYTES;
 
   /** By lane, the tail word up to which requests have been counted. */
   static final int CURSORS = ODD_COPIES + LANE_TABLE_BYTES + 64;
@@ -68,6 +72,9 @@ final class RoundMemory {
   RoundMemory(LaneSettings settings) {
     long positionBytes = 2L * settings.ringCapacity() * Long.BYTES + PADDING_BYTES;
     segment = Arena.ofAuto().allocate(POSITIONS + positionBytes, 64);
+    for (int lane = 0; lane < Limits.MAX_LANES; lane++) {
+      putWord(segment.address(), TAIL_ADDRESSES, lane, segment.address() + ZEROS);
+    }
   }
 
   /** Returns the address of offset 0, which is valid while this object is reachable. */

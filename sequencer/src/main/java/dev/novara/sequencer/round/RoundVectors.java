@@ -65,17 +65,12 @@ final class RoundVectors {
    * misses fit in the reorder buffer.
    */
   static void copyTails(long base, int laneCount) {
-    long address = base;
-    for (long end = getAddress(base, 0, laneCount & -2);
-        address != end;
-        address += 2 * Long.BYTES) {
-      copyPair(UnsafeApi.getLong(address + TAIL_ADDRESSES), address + EVEN_COPIES);
-      copyPair(
-          UnsafeApi.getLong(address + TAIL_ADDRESSES + Long.BYTES),
-          address + ODD_COPIES + Long.BYTES);
-    }
-    if ((laneCount & 1) != 0) {
-      copyPair(UnsafeApi.getLong(address + TAIL_ADDRESSES), address + EVEN_COPIES);
+    long end = getAddress(base, 0, (laneCount + 7) & -8);
+    for (long address = base; address != end; address += 8 * Long.BYTES) {
+      copyTwoTails(address);
+      copyTwoTails(address + 2 * Long.BYTES);
+      copyTwoTails(address + 4 * Long.BYTES);
+      copyTwoTails(address + 6 * Long.BYTES);
     }
   }
 
@@ -178,9 +173,14 @@ final class RoundVectors {
     return (int) end;
   }
 
-  private static void copyPair(long source, long target) {
-    LongVector.fromMemorySegment(PAIR, ADDRESS_SPACE, source, LITTLE_ENDIAN)
-        .intoMemorySegment(ADDRESS_SPACE, target, LITTLE_ENDIAN);
+  /** {@code address} is the base plus the offset of an even lane in a table. */
+  private static void copyTwoTails(long address) {
+    long evenTail = UnsafeApi.getLong(address + TAIL_ADDRESSES);
+    long oddTail = UnsafeApi.getLong(address + TAIL_ADDRESSES + Long.BYTES);
+    LongVector.fromMemorySegment(PAIR, ADDRESS_SPACE, evenTail, LITTLE_ENDIAN)
+        .intoMemorySegment(ADDRESS_SPACE, address + EVEN_COPIES, LITTLE_ENDIAN);
+    LongVector.fromMemorySegment(PAIR, ADDRESS_SPACE, oddTail, LITTLE_ENDIAN)
+        .intoMemorySegment(ADDRESS_SPACE, address + ODD_COPIES + Long.BYTES, LITTLE_ENDIAN);
   }
 
   private static LongVector loadVector(long address) {
