@@ -96,7 +96,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Binding a network session](network-bind.md)
 - [The speed of the ingress](ingress-speed.md)
 - [The binary protocol, and how a gateway reads the log](binary-gateway.md)
-- [Moving FIX sessions into the log](fix-in-the-log.md). *Only its first step is built.*
+- [Moving FIX sessions into the log](fix-in-the-log.md), and the [gateway records](gateway-records.md) that carry them.
 - [Bug notes](bugs/README.md#gateways-and-network-trading)
 
 ## Keys and grants

@@ -1,37 +1,48 @@
-# Moving FIX sessions into the log
-
-**State: designed, and only its first step is built.** FIX still uses the gateway's store and local lanes.
+# FIX sessions in the log
 
 ## Problem
 
-A FIX session's sequence numbers, ClOrdIDs and reports exist only in one gateway's store. If its host is lost, its firms cannot trade until an operator acts, and a new store
-[knows no ClOrdID](bugs/lost-store-reports-false-status.md). Most of the gateway's known issues come from telling an old copy of that store from the latest.
+A FIX session's sequence numbers, ClOrdIDs and reports existed only in one gateway's store, and its requests reached only a sequencer on that gateway's host. A model tester destroyed the leader's host:
+none of its firms could trade until an operator acted, and two fills were never reported. A new store [knew no ClOrdID](bugs/lost-store-reports-false-status.md). Seven of the gateway's
+nine known issues came from those two limits, most of them from telling an old copy from the latest.
 
-## Design
+## Options
 
-Each session's *input* goes into the log, as records that sequencers and replicas do not interpret. Every gateway derives the same reports from those records and the steps. A connection is
-then only a position in that output, so a firm can log on to any gateway. The gateway that has the connection [binds](network-bind.md) the firm, as a binary client does.
+Both put [gateway records](network-bind.md) into the log, and both let the bind's fence exclude a former gateway.
 
-## What is built
-
-The order state took the time from the system: for the ids of lane requests, and for the ExecID and TransactTime of rejections and status reports. `Firm` now takes a UTC clock, which will be the time of the
-logged record. `ReportDeterminismTest` shows that equal commands, steps and times give equal report bodies.
-
-## What reading the present code has shown
-
-| Part | Finding | Consequence |
+| | Log the inputs, and derive the reports everywhere | Log the owner's commits |
 |---|---|---|
-| `CommandHandler`, `ResultHandler`, `OrderTable`, `Reports` | They reach storage only through the tables and counters of `Store`. | They can stay, over tables in memory with a checkpoint. |
-| `CommandHandler.executeCommand` | It decides a command against final state and the pending requests, and only then has the lane request. | The owner cannot wait for its record to be final before it sends, or a report needs two quorum flushes. So the record must carry the decision: the command with its lane request, or its rejection. Other gateways apply it and do not decide again. |
-| `OrderTable` | It retains 1,000,000 ClOrdIDs for each firm, and `SessionStore` as many messages. | That does not fit in memory for 300 firms. The checkpoint needs tables on disk, although they are only a cache and need no flush before a report. |
-| QuickFIX/J's `Session` | It assigns MsgSeqNum and SendingTime as it sends, from a clock that is global to the process. | It must go, as designed. `GapBuffer`, `Resender`, `HeartbeatTimer` and `TestRequests` already do most of its work. |
-| `FirmClock`, and the state around a reset | Staleness and `ambiguous_cl_ord_id` depend on the connection's monotonic clock and gaps. | They are decisions of the owner, and go into the record. |
-| `LogFollower` | It reads the replicas' feed, starts at the present, and runs only while the gateway has clients. | The feed must carry session records, before their block's steps. For FIX the follower starts at its checkpoint and never stops. It still needs no book. |
-| `Replay` | It is one firm's records through a fence. | A FIX bind needs no replay of its own: it waits until the follower has passed the fence. |
+| A record has | A message, and the owner's decision about it | The changed keys of the firm's state |
+| Flushes for a report | One | Two |
+| Gateways must agree on | Every byte of every report, across releases | A key-value format |
+| QuickFIX/J's `Session` | Must go: it assigns MsgSeqNum and SendingTime as it sends | Stays |
+| Staleness, gaps and resets | Depend on the connection's clock, so each decision needs a record type | Stay as they are |
+| Work of a gateway for another's firms | All but the socket | A write to its cache |
+| Import of a store | A record type for each table | A copy |
+| Tests of the session layer | Rewritten | Kept |
 
-## Order of the remaining work
+The first option was the original design. Reading the code for it had already shown that a record would have to carry the owner's *decision*, because the owner cannot wait for finality before it sends a request. That is half of the second option.
+Only the second was built. The old gateway waited for two flushes of its own disk and one of the quorum, so two of the quorum are no step back. The first option remains the way to much higher rates,
+because it writes about a fifth of the bytes, by estimate. A record names its stream and format version, so it can be added beside this one.
 
-1. Session records in blocks, in the link and in the feed.
-2. `Store` behind an interface, with a cache that a checkpoint names by step.
-3. A session layer that assigns sequence numbers from final records, run in the simulation of the binary protocol.
-4. The import of old stores. Then `lanes` become network lanes, and the markers and `LaneLink` go.
+## Decisions within that option
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who reports the fills of a firm that is logged out? | Nobody. Every cache queues its steps, and a commit says how far they are reported. | An owner for every firm needs an election among gateways, and keeps binary clients out. A replay at the Logon can need an archive. |
+| Does a failover end the connection? | No. The owner's state depends only on final steps and the firm's messages. It binds again and repeats the commits that the fence shows to be lost. | A reload from the cache is simpler, but disconnects 300 firms at each failover. |
+| Which timeout has the first bind? | The one in the log. | 0 would end the registration of a lost gateway's session before its orders are canceled. 3 s would cancel the orders of a firm that never asked for it. |
+| How does a resumed gateway know of a takeover? | It counts the firm's binds in the log, and binds only with a current feed. | The old gateway inferred it from epochs, timeouts and stalls, and that had races until it was deleted. |
+| Whose is a step with a pending request's id? | A FIX session's if a gateway record has followed the firm's last bind. | Comparing fields takes another program's equal order for the gateway's. |
+| Does a binary client of the same firm fill the queue? | No. Only steps that touch ids up to the last FIX request are queued. The next owner asks the replicas for the other orders. | Queueing everything is unbounded at millions of steps a second. |
+| Which thread writes the cache? | The session thread, through a buffer of 256 changes. Pending requests and queued steps mostly end within it. | With a separate thread, a replaced owner could read a mixture of its own and its successor's state. |
+| What is in a record? | The store's JSON values, deflated with a preset dictionary. | A binary codec for each table would be smaller, and would have been a second definition of each. |
+
+Deleted: the markers in the log, both marker files, the search for markers, the tracking of lanes that a gateway does not hold, the lane client, and the inference of the leader's host.
+
+## Simulation
+
+`FixSimulationTest` runs two production session threads on a manual clock, between three FIX engines and a model of the link and the feed. It kills and pauses gateways, starts them on empty and old caches,
+stalls feeds and finality, revokes blocks, and forces BUSY. Each request must have one answer, each fill of the log one report, and each MsgSeqNum one meaning. It catches a fence that excludes nothing.
+
+The random runs passed at once. A scripted case found the one bug: a Logon without cancel on disconnect revived the cancel of an earlier session that the venue had already executed.

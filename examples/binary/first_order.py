@@ -107,9 +107,9 @@ parser.add_argument("--config", type=pathlib.Path, default=os.getenv("NOVARA_CON
 options = parser.parse_args()
 
 tables = tomllib.loads(options.config.read_text()).get("gateway", [])
-lanes = [lane for table in tables for lane in table.get("network_lanes", [])]
+lanes = [lane for table in tables for lane in table.get("lanes", [])]
 if not lanes:
-    sys.exit(f"{options.config} has no network_lanes")
+    sys.exit(f"{options.config} has no gateway")
 directory = options.config.parent / tables[0]["directory"]
 firm = lanes[0] if options.firm is None else options.firm
 session = connect(tables, directory / "tls.crt")

@@ -39,7 +39,7 @@ class KilledClusterUpgradeTest {
     Files.writeString(configFile, Files.readString(configFile).split("\\[\\[gateway]]", 2)[0]);
     try (var cluster = LocalCluster.start(configFile, directory.resolve("logs"))) {
       ClusterConfig config = cluster.getConfig();
-      assertThat(runNovara("trades", "-c", configFile).assertSuccess())
+      assertThat(StoredCluster.removeLabels(runNovara("trades", "-c", configFile).assertSuccess()))
           .isEqualTo(stored.readOutput("trades.csv"));
       runNovara("book", "-c", configFile, "--key-of-firm", 7).assertSuccess();
       runNovara("book", "-c", configFile, "--key-of-firm", 3).assertUserError("revoked");
@@ -73,7 +73,8 @@ class KilledClusterUpgradeTest {
         .assertSuccess();
     Files.move(archive, replica.resolve("archive"));
 
-    assertThat(runNovara("trades", "--directory", replica).assertSuccess())
+    assertThat(
+            StoredCluster.removeLabels(runNovara("trades", "--directory", replica).assertSuccess()))
         .isEqualTo(stored.readOutput("trades.csv"));
   }
 

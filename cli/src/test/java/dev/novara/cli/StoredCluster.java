@@ -63,16 +63,24 @@ public enum StoredCluster {
             .matcher(Files.readString(configFile))
             .replaceAll(_ -> "port = " + ports.next())
             .replaceAll("novara-\\p{XDigit}+", LocalCluster.createUniqueName());
-    return Files.writeString(configFile, text);
+    // No test has reserved the default ingress port.
+    return Files.writeString(
+        configFile,
+        text.replace("[[gateway]]", "[[gateway]]\ningress_ports = [" + ports.next() + "]"));
   }
 
   String readOutput(String name) throws IOException {
     return Files.readString(getPath(name));
   }
 
-  /** Removes the last column of {@code trades}, which releases before 0.3.0 did not print. */
+  /** Removes the last four columns of {@code trades}, which release 0.5.0 did not print. */
+  public static String removeLabels(String trades) {
+    return trades.replaceAll("(,,,,|,taker_account,.*)\n", "\n");
+  }
+
+  /** Also removes the column before those, which releases before 0.3.0 did not print. */
   static String removeTradeIds(String trades) {
-    return trades.replaceAll(",[^,\n]*\n", "\n");
+    return removeLabels(trades).replaceAll(",[^,\n]*\n", "\n");
   }
 
   private Path getPath(String name) {

@@ -157,7 +157,7 @@ class UpgradeTest {
     StoredCluster stored = StoredCluster.VERSION_3;
     Path configFile = stored.unpackFiles(directory);
     try (var cluster = LocalCluster.start(configFile, directory.resolve("logs"))) {
-      assertThat(runNovara("trades", "-c", configFile).assertSuccess())
+      assertThat(StoredCluster.removeLabels(runNovara("trades", "-c", configFile).assertSuccess()))
           .isEqualTo(stored.readOutput("trades.csv"));
       assertBookAndControls(stored, configFile, 16);
       runNovara("book", "-c", configFile, "--key-of-firm", 7).assertSuccess();
@@ -178,7 +178,8 @@ class UpgradeTest {
                 .assertSuccess())
         .contains("up to step 16.");
 
-    assertThat(runNovara("trades", "--directory", replica).assertSuccess())
+    assertThat(
+            StoredCluster.removeLabels(runNovara("trades", "--directory", replica).assertSuccess()))
         .isEqualTo(StoredCluster.VERSION_3.readOutput("trades.csv"));
   }
 

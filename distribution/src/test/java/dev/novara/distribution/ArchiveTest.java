@@ -141,7 +141,7 @@ class ArchiveTest {
             .start();
     try {
       assertThat(cluster.inputReader().readLine()).startsWith("export NOVARA_CONFIG");
-      // The gateway holds its lane only from the first logon on.
+      // That firm is on the gateway's lane, so the command uses the binary protocol.
       runNovara("order", config, "--firm=97", "--side=sell", "--price=100", "--quantity=9")
           .assertSuccess();
       String script = installationDirectory.resolve("examples/fix/first_order.py").toString();

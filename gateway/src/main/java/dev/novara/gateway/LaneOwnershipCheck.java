@@ -22,7 +22,8 @@ final class LaneOwnershipCheck {
    * A gateway must start without the replicas too. The check of the log then continues in the
    * background, and a conflict halts the process.
    */
-  static void checkLanes(ClusterConfig config, List<Integer> lanes) {
+  static void checkLanes(ClusterConfig config, int gatewayIndex) {
+    List<Integer> lanes = config.listNetworkLanes();
     for (int lane : lanes) {
       LaneGrant grant = LaneGrant.read(config.keyDirectory(), lane);
       if (grant != null) {
@@ -33,26 +34,23 @@ final class LaneOwnershipCheck {
         throw endedGrant.createIncompleteRevocationException();
       }
     }
-    if (!lanes.isEmpty() && !tryCheckLog(config, lanes, 0, QUERY_TIMEOUT)) {
+    if (!tryCheckLog(config, gatewayIndex, lanes, QUERY_TIMEOUT)) {
       Thread.ofPlatform()
           .name("grant-check")
           .daemon()
           .uncaughtExceptionHandler(AgentThreads::haltProcess)
           .start(
               () -> {
-                for (int attempt = 1;
-                    !tryCheckLog(config, lanes, attempt, QUERY_TIMEOUT);
-                    attempt++) {
+                while (!tryCheckLog(config, gatewayIndex, lanes, QUERY_TIMEOUT)) {
                   LockSupport.parkNanos(QUERY_TIMEOUT.toNanos());
                 }
               });
     }
   }
 
-  /** Each attempt uses the next lane's key, because any of them can be revoked or missing. */
   static boolean tryCheckLog(
-      ClusterConfig config, List<Integer> lanes, int attempt, Duration timeout) {
-    Principal holder = Principal.ofLane(lanes.get(attempt % lanes.size()));
+      ClusterConfig config, int gatewayIndex, List<Integer> lanes, Duration timeout) {
+    Principal holder = Principal.ofGateway(gatewayIndex);
     List<LaneOwner> owners;
     try (FeedQueries queries =
         FeedQueries.create(

@@ -16,6 +16,7 @@ import dev.novara.gateway.orders.FinalStep.Event;
 import dev.novara.gateway.orders.Instrument;
 import dev.novara.gateway.orders.LaneRequest;
 import dev.novara.gateway.orders.PendingRequests;
+import dev.novara.gateway.orders.RequestOrigin;
 import dev.novara.gateway.session.FixSession;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
@@ -213,7 +214,9 @@ final class FirmTest {
     // As in a session, the validation creates an empty list for each group with a count of 0.
     FixMessages.DICTIONARY.validate(request, true);
     subject.firm.onCommand(
-        CommandParser.parse(request, INSTRUMENT, false, false), Duration.ZERO, false);
+        CommandParser.parse(request, INSTRUMENT, false, false),
+        Duration.ZERO,
+        RequestOrigin.CREATED_BEFORE_RESET);
     subject.expectReports();
     assertThat(subject.requests).hasSize(1);
   }
@@ -225,7 +228,9 @@ final class FirmTest {
       throws Exception {
     Message request = createReceivedMessage("35=q 11=a 530=7 " + fields);
     subject.firm.onCommand(
-        CommandParser.parse(request, INSTRUMENT, false, false), Duration.ZERO, false);
+        CommandParser.parse(request, INSTRUMENT, false, false),
+        Duration.ZERO,
+        RequestOrigin.CREATED_BEFORE_RESET);
     subject.expectReports("35=r 531=0 58=unsupported");
     assertThat(subject.requests).isEmpty();
     subject.exchange("35=q 11=b 530=7");
@@ -286,7 +291,8 @@ final class FirmTest {
           new Event(EventKind.CANCEL, index, subject.requests.getFirst().id(), Side.BUY, 1800, 1));
       subject.completeRequest(RESTING, "150=0");
     }
-    subject.firm.onCommand(Command.DISCONNECT_CANCEL, Duration.ZERO, false);
+    subject.firm.onCommand(
+        Command.DISCONNECT_CANCEL, Duration.ZERO, RequestOrigin.CREATED_BEFORE_RESET);
     FinalStep step = subject.createStep(subject.requests.getFirst(), ACCEPTED, 0);
     step.events.addAll(events);
     subject.firm.continueStep(step);
@@ -299,18 +305,6 @@ final class FirmTest {
     subject.applyStep(step, "11=2 58=cancel_on_disconnect", "11=3 58=cancel_on_disconnect");
     subject.applyStep(step);
     assertThat(subject.firm.pendingRequests.getRequests()).isEmpty();
-  }
-
-  @Test
-  void theBacklogOfOneFirmDelaysNoOther() {
-    var backlog = new ResultBacklog();
-    List<Integer> calledFirms = new ArrayList<>();
-    backlog.addTask(1, 0, 5, () -> !calledFirms.add(1));
-    backlog.addTask(2, 0, 6, () -> calledFirms.add(2));
-    backlog.addTask(3, 1, 4, () -> !calledFirms.add(3));
-    backlog.runTasks(5);
-    assertThat(calledFirms).containsExactly(1, 2, 3, 1, 3);
-    assertThat(backlog.getResumeStep(0, 7)).isEqualTo(5);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.novara.protocol.ClusterConfig;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
@@ -45,22 +46,31 @@ public final class FixClient implements AutoCloseable {
 
   public final int firm;
 
-  private final ClusterConfig.Gateway gateway;
+  private final Path directory;
   private final List<Message> sentMessages = new ArrayList<>();
   private final TreeMap<Integer, Message> receivedMessages = new TreeMap<>();
+  private InetSocketAddress address;
   private int expectedNumber = 1;
   private boolean allowsUserDefinedFields;
   private Socket tcpSocket;
   private SSLSocket tlsSocket;
   private InputStream input;
 
-  public FixClient(ClusterConfig.Gateway gateway, int firm) {
-    this.gateway = gateway;
+  /** {@code directory} has the certificate and the passwords. */
+  public FixClient(String host, int port, Path directory, int firm) {
+    address = new InetSocketAddress(host, port);
+    this.directory = directory;
     this.firm = firm;
   }
 
+  /** Makes the next connection go to {@code gateway}. */
+  public FixClient selectGateway(ClusterConfig.Gateway gateway) {
+    address = new InetSocketAddress(gateway.host(), gateway.port());
+    return this;
+  }
+
   Path getPasswordFile() {
-    return gateway.directory().resolve("passwords/firm" + firm + ".password");
+    return directory.resolve("passwords/firm" + firm + ".password");
   }
 
   /** Opens a connection, and verifies the gateway's certificate and host name. */
@@ -68,7 +78,7 @@ public final class FixClient implements AutoCloseable {
     close();
     var trustStore = KeyStore.getInstance("PKCS12");
     trustStore.load(null, null);
-    try (InputStream certificate = Files.newInputStream(gateway.directory().resolve("tls.crt"))) {
+    try (InputStream certificate = Files.newInputStream(directory.resolve("tls.crt"))) {
       trustStore.setCertificateEntry(
           "gateway", CertificateFactory.getInstance("X.509").generateCertificate(certificate));
     }
@@ -76,14 +86,14 @@ public final class FixClient implements AutoCloseable {
     trustManagers.init(trustStore);
     var context = SSLContext.getInstance("TLS");
     context.init(null, trustManagers.getTrustManagers(), null);
-    tcpSocket = new Socket(gateway.host(), gateway.port());
+    tcpSocket = new Socket(address.getHostString(), address.getPort());
     tcpSocket.setTcpNoDelay(true);
     tcpSocket.setSoTimeout(TIMEOUT_MILLIS);
     tlsSocket =
         (SSLSocket)
             context
                 .getSocketFactory()
-                .createSocket(tcpSocket, gateway.host(), gateway.port(), true);
+                .createSocket(tcpSocket, address.getHostString(), address.getPort(), true);
     var parameters = tlsSocket.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     tlsSocket.setSSLParameters(parameters);

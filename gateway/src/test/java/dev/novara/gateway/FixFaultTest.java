@@ -10,9 +10,9 @@ import dev.novara.cli.CommandResult;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
+import dev.novara.platform.process.Counters;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -85,18 +85,21 @@ final class FixFaultTest {
       List<Member> sequencers = Members.listByRole(venue.config, Role.SEQUENCER);
       // A paused replica never reads the block of this order, so the next epoch revokes it.
       replicas.forEach(venue.cluster::pause);
-      client.exchange("35=D 11=a 54=1 44=100 38=2", "7004=P 7005=0", "7004=P 7005=F 32=2");
+      long requestCount = countIngressRequests(venue);
+      client.send("35=D 11=a 54=1 44=100 38=2");
+      waitUntil(() -> countIngressRequests(venue) > requestCount);
       sequencers.forEach(venue.cluster::kill);
       replicas.forEach(venue.cluster::kill);
-      client.exchange("35=D 11=b 54=1 44=99 38=1", "150=8 11=b 58=busy");
+      long busyCount = venue.readGatewayCounter("fix_busy_requests_total");
+      client.send("35=D 11=b 54=1 44=99 38=1");
+      waitUntil(() -> venue.readGatewayCounter("fix_busy_requests_total") > busyCount);
       replicas.forEach(venue.cluster::restart);
       sequencers.forEach(venue.cluster::restart);
-      List<String> outcomes = new ArrayList<>();
-      for (int index = 0; index < 3; index++) {
-        Message report = client.receive();
-        outcomes.add(getValue(report, 150) + getValue(report, 7004) + getValue(report, 7005));
+      List<String> rejectedIds = new ArrayList<>();
+      for (int index = 0; index < 2; index++) {
+        rejectedIds.add(getValue(client.expect("150=8 58=busy"), 11));
       }
-      assertThat(outcomes).containsExactlyInAnyOrder("IR0", "IRF", "8");
+      assertThat(rejectedIds).containsExactlyInAnyOrder("a", "b");
       client.exchange("35=D 11=b 54=1 44=99 38=1", "7004=P", "7004=F", "150=0 11=b");
 
       venue.cluster.kill(GATEWAY);
@@ -119,12 +122,20 @@ final class FixFaultTest {
       maker.send("35=5");
       waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
       venue.runCommand("firm", "cancel-all", "--firm", maker.firm);
-      // Without the marker, nothing proves that the store is the latest one.
-      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+      IoUtil.delete(
+          venue.config.gateways().getFirst().directory().resolve("cache").toFile(), false);
       venue.restartGateway();
-      maker.logOn("").expect("150=4 11=m 97=Y");
+      maker.logOn("").expect("150=4 11=m 97=");
       maker.exchange("35=H 11=m 54=2", "150=I 97=");
     }
+  }
+
+  private static long countIngressRequests(GatewayCluster venue) {
+    String name = Counters.formatName("ingress_requests_total", "shard", 0);
+    return Members.listByRole(venue.config, Role.SEQUENCER).stream()
+        .flatMap(member -> venue.cluster.readCounters(member).stream())
+        .mapToLong(counters -> counters.getValue(name))
+        .sum();
   }
 
   private void waitForFills(List<Future<Void>> results) throws Exception {
@@ -144,7 +155,7 @@ final class FixFaultTest {
             .filter(member -> member.role() != Role.REPLICA)
             .toList();
     members.forEach(venue.cluster::kill);
-    IoUtil.delete(venue.config.gateways().getFirst().laneDirectory().toFile(), false);
+    IoUtil.delete(venue.config.sequencers().getFirst().laneDirectory().toFile(), false);
     members.forEach(venue.cluster::restart);
   }
 

@@ -18,7 +18,7 @@ import quickfix.field.converter.UtcTimestampConverter;
 
 /** Creates and compares messages that are written as {@code tag=value} pairs between spaces. */
 public final class FixMessages {
-  static final DataDictionary DICTIONARY = loadStandardDictionary();
+  public static final DataDictionary DICTIONARY = loadStandardDictionary();
 
   private FixMessages() {}
 
@@ -28,7 +28,7 @@ public final class FixMessages {
     var now = LocalDateTime.now(ZoneOffset.UTC);
     message.getHeader().setUtcTimeStamp(SendingTime.FIELD, now, true);
     String defaults =
-        switch (fields.substring(0, 4)) {
+        switch (fields.split(" ", 2)[0]) {
           case "35=D", "35=G" -> "55=NOVARA 40=2 ";
           case "35=F", "35=H" -> "55=NOVARA ";
           default -> "";

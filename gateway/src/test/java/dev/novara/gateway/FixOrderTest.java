@@ -5,6 +5,7 @@ import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.cli.CommandResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -211,6 +212,32 @@ final class FixOrderTest {
   }
 
   @Test
+  void theTradeRecordHasEachSidesAccountAndCurrentClOrdId() throws Exception {
+    maker.exchange("35=D 11=a 1=desk,1 54=2 44=101 38=2", "150=0");
+    maker.exchange("35=G 11=b 41=a 54=2 44=100 38=2", "150=5");
+    taker.exchange("35=D 11=x 54=1 44=99 38=1", "150=0");
+    taker.exchange("35=G 11=y\"z 41=x 1=fund 54=1 44=100 38=1", "150=5", "150=F");
+    maker.expect("150=F");
+
+    String row = venue.runCommand("trades", "--firm", maker.firm).lines().toList().getLast();
+    assertThat(row).endsWith(",fund,\"y\"\"z\",\"desk,1\",b");
+    // The orders precede this range.
+    String step = row.substring(0, row.indexOf(','));
+    assertThat(venue.runCommand("trades", "--from", step, "--to", step).lines()).endsWith(row);
+    Path directory = venue.config.replicas().getFirst().directory();
+    GatewayCluster.waitUntil(
+        () ->
+            CommandResult.runNovara(
+                    "trades", "--directory", directory, "--from", step, "--to", step)
+                .output()
+                .contains(row));
+    assertThat(
+            venue.runCommand("trades", "--key-of-firm", maker.firm, "--from", step, "--to", step))
+        .endsWith(",,,,\n");
+    maker.exchange("35=F 11=c 41=b 54=2", "150=4");
+  }
+
+  @Test
   void bothSidesGetTheIdAndTimeOfTheTradeRecord() throws Exception {
     maker.exchange("35=D 11=a 54=2 44=100 38=1", "150=0");
     maker.exchange("35=D 11=b 54=2 44=100 38=1", "150=0");
@@ -275,16 +302,16 @@ final class FixOrderTest {
     maker.exchange("35=D 54=1 44=90 38=1 11=" + "x".repeat(3900), "35=3 371=11 373=5");
     maker.exchange("35=D 11=a 54=1 44=90 38=1 9000=Y", "35=3 371=9000 373=0");
     maker.exchange("35=D 11=a 44=90 38=1", "35=3 371=54");
-    maker.exchange("35=AF 584=a 585=7", "35=j 380=3");
+    maker.exchange("35=BE 923=a 924=4 553=user", "35=j 380=3");
     assertThat(venue.countRestingOrders(maker.firm)).isZero();
   }
 
   /** On the gateway's manual clock, a slow host makes no order of the burst stale. */
   @Test
   void deliversReportsOnceAcrossReconnectsAndResets(@TempDir Path directory) throws Exception {
-    try (var gateway = new InProcessGateway(venue, directory);
-        var burstMaker = gateway.createClient(27).logOn("");
-        var burstTaker = gateway.createClient(30).logOn("")) {
+    try (var gateway = new InProcessGateway(directory);
+        var burstMaker = gateway.createClient().logOn("");
+        var burstTaker = gateway.createClient().logOn("")) {
       assertReportsAreDeliveredOnce(burstMaker, burstTaker);
       burstMaker.exchange("35=F 11=b 41=a 54=2", "150=4");
     }

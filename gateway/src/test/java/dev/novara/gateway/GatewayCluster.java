@@ -12,8 +12,6 @@ import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
-import dev.novara.gateway.lane.LeaderLocation;
-import dev.novara.gateway.store.CommitMarker;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
@@ -69,7 +67,7 @@ public final class GatewayCluster implements AutoCloseable {
 
   public static LocalClusterOptions createOptions() {
     return new LocalClusterOptions(new VenueSettings(3, 90, 100_000), CpuLayout.createSleeping())
-        .setGatewayLanes(List.of(1, 2));
+        .setGatewayLanes(List.of(1, 2), 1);
   }
 
   /** Writes a cluster file in which sequencer 1 and guard 1 have a lane directory of their own. */
@@ -95,7 +93,8 @@ public final class GatewayCluster implements AutoCloseable {
   }
 
   public FixClient createClient(int firm) {
-    return new FixClient(config.gateways().getFirst(), firm);
+    ClusterConfig.Gateway gateway = config.gateways().getFirst();
+    return new FixClient(gateway.host(), gateway.port(), gateway.directory(), firm);
   }
 
   /** Runs a command of the operator that must succeed, and returns its output. */
@@ -131,24 +130,6 @@ public final class GatewayCluster implements AutoCloseable {
     waitUntil(() -> readGatewayCounter(Counters.READY) == 1);
   }
 
-  /** Adds a gateway for {@code lane} to the cluster file, and does not start it. */
-  public void addGatewayTable(int lane) throws IOException {
-    String text = Files.readString(cluster.getConfigFile());
-    String table =
-        text.substring(text.lastIndexOf("[[gateway]]"))
-            .replaceFirst("(?m)^lanes = .*$", "lanes = [" + lane + "]")
-            .replaceFirst("(?m)^port = .*$", "port = 1")
-            .replace("gateway0", "gateway1");
-    Files.writeString(cluster.getConfigFile(), text + table);
-  }
-
-  public boolean hasGatewayCommit() {
-    Path file = config.gateways().getFirst().directory().resolve("commit-marker");
-    try (var marker = new CommitMarker(file)) {
-      return marker.isUsed();
-    }
-  }
-
   /**
    * Prunes a halted venue's log, deletes the archives, and restarts the replicas, which empties
    * their rings.
@@ -168,27 +149,6 @@ public final class GatewayCluster implements AutoCloseable {
     replicas.forEach(cluster::restart);
     waitUntil(
         () -> CommandResult.runNovara("resume", "-c", cluster.getConfigFile()).exitCode() == 0);
-  }
-
-  public void waitForMarkerAsLastStep() {
-    waitForMarkerAmongLastSteps(1);
-  }
-
-  /**
-   * Waits for the marker of an order without a fill, which is the last request. One commit can
-   * release both, and the marker then precedes an order that gets BUSY first.
-   */
-  public void waitForMarkerOfLastOrder() {
-    waitForMarkerAmongLastSteps(2);
-  }
-
-  private void waitForMarkerAmongLastSteps(int stepCount) {
-    var leaders = new LeaderLocation(config, config.gateways().getFirst());
-    waitUntil(
-        () -> {
-          long firstStep = Math.max(1, leaders.queryFinalStep(1) - stepCount + 1);
-          return runCommand("tail", "--from", firstStep).contains(",cancel,");
-        });
   }
 
   public int countRestingOrders(int firm) {

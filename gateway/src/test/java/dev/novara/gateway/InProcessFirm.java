@@ -8,11 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.client.EventKind;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
+import dev.novara.gateway.cache.CacheDirectory;
+import dev.novara.gateway.cache.LaneCache;
 import dev.novara.gateway.orders.Command;
 import dev.novara.gateway.orders.CommandParser;
 import dev.novara.gateway.orders.FinalStep;
 import dev.novara.gateway.orders.Instrument;
 import dev.novara.gateway.orders.LaneRequest;
+import dev.novara.gateway.orders.RequestOrigin;
+import dev.novara.gateway.owner.Firm;
+import dev.novara.gateway.store.Commit;
+import dev.novara.gateway.store.CommitCodec;
+import dev.novara.gateway.store.Key;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
@@ -22,17 +29,17 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.HighResolutionClock;
 import quickfix.Message;
 
-/** One firm on a real store. The test plays its lane, and reads its unsent reports. */
-public final class InProcessFirm implements Firm.Lane, AutoCloseable {
+/** One firm on a real cache. The test plays its owner, and reads its unsent reports. */
+public final class InProcessFirm implements Firm.Venue, AutoCloseable {
   public static final int NUMBER = 1;
   public static final long CLUSTER_ID = 7;
   public static final Instrument INSTRUMENT =
@@ -43,34 +50,49 @@ public final class InProcessFirm implements Firm.Lane, AutoCloseable {
   public final Firm firm;
 
   public Connection connection;
-  public Firm.Options options;
 
   /** While it is not null, it collects the actions that wait for earlier results. */
   public List<Runnable> waitingActions;
 
   long nowNanos = 1_000_000_000;
   long lastAgeNanos;
+  private final CacheDirectory cacheDirectory;
+  private final LaneCache lane;
   private long lastStep;
 
-  /** Opens {@code directory}/store, with the commit markers beside it. */
+  /** Continues from the state with which the last instance in {@code directory} was closed. */
   public InProcessFirm(Path directory, Instrument instrument) throws IOException {
-    this(directory, instrument, HighResolutionClock::epochMicros);
+    this(directory, instrument, Map.of());
   }
 
-  InProcessFirm(Path directory, Instrument instrument, EpochMicroClock utcClock)
+  /** Starts with {@code importedValues}, unless that is empty. */
+  public InProcessFirm(Path directory, Instrument instrument, Map<Key, byte[]> importedValues)
       throws IOException {
-    Path storeDirectory = Files.createDirectories(directory.resolve("store"));
-    store =
-        new Store(
-            storeDirectory,
-            CLUSTER_ID,
-            directory.resolve("disk-marker"),
-            directory.resolve("memory-marker"));
+    this(directory, instrument, importedValues, HighResolutionClock::epochMicros);
+  }
+
+  InProcessFirm(
+      Path directory,
+      Instrument instrument,
+      Map<Key, byte[]> importedValues,
+      EpochMicroClock utcClock)
+      throws IOException {
+    cacheDirectory = new CacheDirectory(directory.resolve("cache"));
+    lane = new LaneCache(NUMBER, NUMBER + 1, cacheDirectory.openTable(CLUSTER_ID, NUMBER));
+    if (!lane.hasPosition()) {
+      lane.startAt(1);
+    }
+    if (!importedValues.isEmpty()) {
+      commitChanges(0, importedValues);
+    }
+    store = new Store(lane.getFirm(NUMBER));
     try {
       firm = new Firm(store, NUMBER, instrument, () -> nowNanos, utcClock, this);
+      firm.tickSizes.applyConfiguredSize(
+          firm.pendingRequests.getNextId(), !firm.orders.getOpenOrders().isEmpty());
       lastStep = firm.getAppliedStep();
     } catch (RuntimeException exception) {
-      store.close();
+      cacheDirectory.close();
       throw exception;
     }
   }
@@ -81,7 +103,7 @@ public final class InProcessFirm implements Firm.Lane, AutoCloseable {
 
   /** Executes a command, and expects exactly {@code expectedReports} at once. */
   public void exchange(String fields, String... expectedReports) throws Exception {
-    firm.onCommand(parseCommand(fields), Duration.ZERO, false);
+    firm.onCommand(parseCommand(fields), Duration.ZERO, RequestOrigin.CREATED_BEFORE_RESET);
     expectReports(expectedReports);
   }
 
@@ -160,7 +182,7 @@ public final class InProcessFirm implements Firm.Lane, AutoCloseable {
     firm.session.renewBudgets();
     firm.session.processInput();
     firm.session.sendBacklog();
-    firm.publishOptions();
+
     var input = new ByteArrayInputStream(connection.removeStagedOutput());
     List<Message> messages = new ArrayList<>();
     while (input.available() > 0) {
@@ -187,11 +209,6 @@ public final class InProcessFirm implements Firm.Lane, AutoCloseable {
   }
 
   @Override
-  public void setOptions(Firm.Options newOptions) {
-    options = newOptions;
-  }
-
-  @Override
   public void runAfterResults(Runnable action) {
     if (waitingActions == null) {
       action.run();
@@ -202,7 +219,18 @@ public final class InProcessFirm implements Firm.Lane, AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    store.commit(() -> {}).join();
-    store.close();
+    commitChanges(lane.getFirm(NUMBER).getCommitCount(), store.takeChanges());
+    firm.session.close();
+    cacheDirectory.close();
+  }
+
+  private void commitChanges(long index, Map<Key, byte[]> changes) {
+    var codec = new CommitCodec();
+    long step = lane.getCompleteStep() + 1;
+    for (byte[] record : codec.encodeCommit(new Commit(index, 1, 0, 0, changes))) {
+      lane.getFirm(NUMBER).addRecord(step, record, codec);
+    }
+    lane.advanceTo(step);
+    lane.writeChanges();
   }
 }

@@ -44,7 +44,7 @@ class LaneOwnershipTest {
     grants.removeGrant(grant);
     // A gateway that passes the check fails here, and so does not serve in the test's process.
     Files.createDirectories(config.gateways().getFirst().directory());
-    Files.createFile(config.gateways().getFirst().directory().resolve("store"));
+    Files.createFile(config.gateways().getFirst().directory().resolve("passwords"));
     runNovara("gateway", "--index=0", "--config", file)
         .assertUserError("acme may still have a valid key of lane 1");
   }
@@ -52,7 +52,8 @@ class LaneOwnershipTest {
   @Test
   void gatewayRefusesALaneThatOnlyTheLogRecordsAsGranted() {
     var options =
-        new LocalClusterOptions(new VenueSettings(2, 2, 1_000), CpuLayout.createSleeping());
+        new LocalClusterOptions(new VenueSettings(2, 2, 1_000), CpuLayout.createSleeping())
+            .setGatewayLanes(List.of(0));
     try (var cluster = LocalCluster.start(options)) {
       ClusterConfig config = cluster.getConfig();
       try (var sender = new ControlSender(config, 60)) {
@@ -60,10 +61,10 @@ class LaneOwnershipTest {
             GrantSteps.createGrantStep(config, new LaneGrant(1, "acme", 54_321, List.of(1))));
       }
 
-      assertThat(LaneOwnershipCheck.tryCheckLog(config, List.of(0), 0, Duration.ofMinutes(1)))
+      assertThat(LaneOwnershipCheck.tryCheckLog(config, 0, List.of(0), Duration.ofMinutes(1)))
           .isTrue();
       assertThatThrownBy(
-              () -> LaneOwnershipCheck.tryCheckLog(config, List.of(0, 1), 0, Duration.ofMinutes(1)))
+              () -> LaneOwnershipCheck.tryCheckLog(config, 0, List.of(0, 1), Duration.ofMinutes(1)))
           .hasMessageContaining("lane 1 is granted to a user on the host of sequencer0");
     }
   }

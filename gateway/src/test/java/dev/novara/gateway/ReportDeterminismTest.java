@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.client.EventKind;
 import dev.novara.client.Side;
 import dev.novara.gateway.orders.FinalStep;
+import dev.novara.gateway.orders.RequestOrigin;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +26,8 @@ final class ReportDeterminismTest {
   }
 
   private static List<String> deriveReports(Path directory, long timeMicros) throws Exception {
-    try (var subject = new InProcessFirm(directory, InProcessFirm.INSTRUMENT, () -> timeMicros)) {
+    try (var subject =
+        new InProcessFirm(directory, InProcessFirm.INSTRUMENT, Map.of(), () -> timeMicros)) {
       execute(subject, "35=D 11=a 54=1 44=90 38=5");
       long orderId = subject.requests.getFirst().id();
       applyStep(subject, subject.createStep(subject.requests.removeFirst(), RESTING, 0));
@@ -46,7 +49,8 @@ final class ReportDeterminismTest {
   }
 
   private static void execute(InProcessFirm subject, String fields) throws Exception {
-    subject.firm.onCommand(InProcessFirm.parseCommand(fields), Duration.ZERO, false);
+    subject.firm.onCommand(
+        InProcessFirm.parseCommand(fields), Duration.ZERO, RequestOrigin.CREATED_BEFORE_RESET);
   }
 
   private static void applyStep(InProcessFirm subject, FinalStep step) {

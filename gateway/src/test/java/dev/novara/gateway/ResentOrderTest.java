@@ -118,7 +118,7 @@ final class ResentOrderTest {
     String request = fields.startsWith("35=F") ? "35=F 34=2 11=a 54=1" : ORDER;
     String answer = fields.startsWith("35=") ? "35=j 379=a" : "150=8 39=8 11=a";
     subject.receive(request + " 97=Y " + fields, answer + " 58=ambiguous_cl_ord_id");
-    subject.receive(ORDER + " 34=3 97=Y", "150=I 39=2");
+    subject.receive(ORDER + " 34=3 97=Y 60=" + formatTime(-30), "150=I 39=2");
     assertThat(subject.requests).isEmpty();
   }
 
@@ -138,7 +138,8 @@ final class ResentOrderTest {
     subject.close();
     openFirm();
     subject.logOn("34=3", "35=A");
-    subject.receive(ORDER + " 34=4 97=Y", "35=j 379=a 58=ambiguous_cl_ord_id");
+    subject.receive(
+        ORDER + " 34=4 97=Y 60=" + formatTime(-30), "35=j 379=a 58=ambiguous_cl_ord_id");
     assertThat(subject.requests).isEmpty();
     subject.receive(ORDER + " 34=5");
     assertThat(subject.requests).hasSize(1);
@@ -160,13 +161,29 @@ final class ResentOrderTest {
     assertThat(subject.requests).isEmpty();
   }
 
+  /** A TransactTime in whole seconds can precede the reset although the order follows it. */
+  @ParameterizedTest
+  @CsvSource({
+    ".300, 35=j 58=ambiguous_cl_ord_id",
+    "'', 35=j 58=ambiguous_cl_ord_id",
+    ".299, 150=I 39=2"
+  })
+  void anEqualOrderWithPossResendGetsTheOldStatusOnlyIfItWasCreatedBeforeTheReset(
+      String fraction, String answer) throws Exception {
+    completeOrderAndDisconnect();
+    String second = formatTime(0).substring(0, "20270101-00:00:00".length());
+    subject.logOn("34=1 141=Y 52=" + second + ".300", "35=A", "97=Y", "97=Y");
+    subject.receive(ORDER + " 97=Y 60=" + second + fraction, answer);
+    assertThat(subject.requests).isEmpty();
+  }
+
   @Test
   void anEqualResendGetsNoStatusIfTheFirmConfirmedAllReportsBeforeTheReset() throws Exception {
     completeOrderAndDisconnect();
     subject.logOn("34=3 789=4", "35=A");
     subject.disconnect();
     subject.logOn("34=1 141=Y", "35=A");
-    subject.receive(ORDER + " 97=Y", "35=j 379=a 58=ambiguous_cl_ord_id");
+    subject.receive(ORDER + " 97=Y 60=" + formatTime(-30), "35=j 379=a 58=ambiguous_cl_ord_id");
     assertThat(subject.requests).isEmpty();
   }
 

@@ -2,10 +2,12 @@ package dev.novara.gateway;
 
 import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
-import static dev.novara.gateway.InProcessFirm.NUMBER;
 
-import dev.novara.gateway.store.Store.Table;
+import dev.novara.gateway.store.Json;
+import dev.novara.gateway.store.Key;
+import dev.novara.gateway.store.Table;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -18,10 +20,10 @@ import quickfix.Message;
  */
 final class UpgradedReportsTest {
   @TempDir private Path directory;
+  private final Map<Key, byte[]> values = new HashMap<>();
   private InProcessFirm subject;
 
   private void writeOldStore(int nextNumber) throws Exception {
-    subject = new InProcessFirm(directory, INSTRUMENT);
     putMessage(Table.SENT_MESSAGE, 2, "35=8 34=2 17=first");
     putMessage(Table.SENT_MESSAGE, 3, "35=8 34=3 17=0");
     putMessage(Table.SENT_MESSAGE, 4, "35=3 34=4 45=2");
@@ -30,8 +32,9 @@ final class UpgradedReportsTest {
     putMessage(Table.UNSENT_MESSAGE, 0, "35=8 17=unsent");
     var counters =
         Map.of("next_sender_number", nextNumber, "next_target_number", 4, "end_unsent_index", 1);
-    subject.store.putValue(Table.COUNTER, NUMBER, 0L, Map.of("values", counters));
-    subject.store.commit(() -> {}).join();
+    counters.forEach(
+        (name, value) -> values.put(new Key(Table.COUNTER, name), Json.encodeValue(value)));
+    subject = new InProcessFirm(directory, INSTRUMENT, values);
     restartFirm();
   }
 
@@ -65,7 +68,7 @@ final class UpgradedReportsTest {
   }
 
   private void putMessage(Table table, long key, String fields) {
-    subject.store.putValue(table, NUMBER, key, FixMessages.createMessage(fields).toString());
+    values.put(new Key(table, key), Json.encodeValue(FixMessages.createMessage(fields).toString()));
   }
 
   private void restartFirm() throws Exception {

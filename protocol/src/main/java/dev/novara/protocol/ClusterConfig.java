@@ -93,54 +93,25 @@ public record ClusterConfig(
   /**
    * A gateway. All its threads share {@code cpus}.
    *
-   * @param directory holds its store, its TLS files and its firms' passwords
-   * @param lanes the local lanes that it owns, whose firms trade over FIX
+   * @param directory holds its cache, and for gateway 0 the TLS files and the firms' passwords
+   * @param lanes the lanes that its table names. Every gateway serves those of all tables.
    * @param symbol the FIX Symbol of the instrument
    * @param currency the FIX Currency of its prices, or empty if the cluster file states none
-   * @param networkLanes lanes whose firms trade through any gateway of the cluster
-   * @param binaryPort the port of the binary protocol, or 0 in a cluster without network lanes
+   * @param binaryPort the port of the binary protocol, or 0 if it serves only FIX
    * @param ingressPorts the port to which each ingress thread of a sequencer connects
    */
   public record Gateway(
       String host,
       int port,
       Path directory,
-      Path laneDirectory,
       List<Integer> lanes,
       String symbol,
       String currency,
       BigDecimal tickSize,
       List<Integer> cpus,
-      List<Integer> networkLanes,
       int binaryPort,
       List<Integer> ingressPorts) {
     public static final String DEFAULT_SYMBOL = "NOVARA";
-
-    /** Creates a gateway of a cluster without network lanes. */
-    public Gateway(
-        String host,
-        int port,
-        Path directory,
-        Path laneDirectory,
-        List<Integer> lanes,
-        String symbol,
-        String currency,
-        BigDecimal tickSize,
-        List<Integer> cpus) {
-      this(
-          host,
-          port,
-          directory,
-          laneDirectory,
-          lanes,
-          symbol,
-          currency,
-          tickSize,
-          cpus,
-          List.of(),
-          0,
-          List.of());
-    }
 
     public InetSocketAddress getIngressAddress(int shard) {
       return new InetSocketAddress(host, ingressPorts.get(shard));
@@ -150,9 +121,17 @@ public record ClusterConfig(
   /** Returns one bit for each lane that the sequencers' ingress threads write. */
   public long getNetworkLaneMask() {
     return gateways.stream()
-        .flatMap(gateway -> gateway.networkLanes().stream())
+        .flatMap(gateway -> gateway.lanes().stream())
         .mapToLong(lane -> 1L << lane)
         .reduce(0, (mask, bit) -> mask | bit);
+  }
+
+  public List<Integer> listNetworkLanes() {
+    return gateways.stream()
+        .flatMap(gateway -> gateway.lanes().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   public boolean isNetworkLane(int lane) {

@@ -130,7 +130,7 @@ public final class SequencerProcess implements AutoCloseable {
             network,
             book,
             lanes,
-            openIngress(keys, pendingCredentials.join(), networkDecorator),
+            openIngress(keys, pendingCredentials.join(), networkDecorator, eventLog),
             counters,
             eventLog);
     mappings.setRoundCycleCounter(node.getRoundAgent()::getCycleCount);
@@ -184,12 +184,20 @@ public final class SequencerProcess implements AutoCloseable {
   }
 
   private @Nullable IngressSetup openIngress(
-      KeyDirectory keys, Credentials credentials, UnaryOperator<Network> networkDecorator) {
+      KeyDirectory keys,
+      Credentials credentials,
+      UnaryOperator<Network> networkDecorator,
+      EventLog eventLog) {
     var shards = IngressShards.from(config);
     if (shards.shardCount() == 0) {
       return null;
     }
-    keys.checkHasGatewayKeys(config.gateways().size());
+    if (keys.lacksGatewayKeys(config.gateways().size())) {
+      // The local lanes need no gateway.
+      eventLog.log(
+          "serving no gateway, because public.keys lacks a gateway's key: run 'novara key add-gateways'");
+      return null;
+    }
     List<Network> networks = new ArrayList<>();
     List<List<InetSocketAddress>> addresses = new ArrayList<>();
     for (int shard : IntStream.range(0, shards.shardCount()).toArray()) {

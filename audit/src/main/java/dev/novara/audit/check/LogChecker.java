@@ -262,7 +262,7 @@ final class LogChecker implements Consumer<LogStep> {
     } else if (request.type() == OrderType.CONTROL) {
       ControlStep control = ReferenceControls.decodeControl(request);
       if (control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT) {
-        if (control.value() == 0 && venue.isNetworkFirm(control.firm())) {
+        if (control.value() == 0 && (venue.isNetworkFirm(control.firm()) || isOfGateway(step))) {
           findings.addCount("binds without a registration", 1);
         } else {
           checkIsRegistered(step);

@@ -34,7 +34,7 @@ final class AuditCluster implements AutoCloseable {
    * @param hasSecondHost adds a sequencer and a guard on a second lane directory
    * @param isSpinning uses the pinned layout and the real bounds, and no proxies
    * @param hasTruncatedLane gives the last lane a recorder of its own, for {@link LaneTruncator}
-   * @param hasGateway gives the last lane to a FIX gateway instead
+   * @param hasGateway gives the last lane to FIX sessions instead
    * @param ingressThreadCount unless it is 0, it adds two gateways, which serve the last two other
    *     lanes
    */
@@ -79,7 +79,6 @@ final class AuditCluster implements AutoCloseable {
   private final ObjectNode root;
   private final ClusterConfig config;
   private final ProcessSupervisor supervisor;
-  private int gatewayHostIndex;
 
   /** The output has both standard streams. */
   record CommandResult(int exitCode, String output) {}
@@ -104,13 +103,14 @@ final class AuditCluster implements AutoCloseable {
                 "--lanes=" + settings.laneCount(),
                 "--firms=" + settings.firmCount(),
                 "--book-capacity=" + settings.bookCapacity(),
-                "--gateway-lanes=" + (settings.hasGateway() ? 1 : 0)));
+                "--gateway-lanes="
+                    + ((settings.hasGateway() ? 1 : 0) + (settings.hasNetworkLanes() ? 2 : 0))));
     if (settings.hasNetworkLanes()) {
-      options.addAll(
-          List.of(
-              "--network-lanes=2",
-              "--gateways=2",
-              "--ingress-threads=" + settings.ingressThreadCount()));
+      options.add("--ingress-threads=" + settings.ingressThreadCount());
+    }
+    boolean isCurrentRelease = Files.isSameFile(installation, INSTALLATION_DIRECTORY);
+    if (isCurrentRelease && (settings.hasGateway() || settings.hasNetworkLanes())) {
+      options.add("--gateways=2");
     }
     if (!settings.isSpinning()) {
       options.add("--sleep");
@@ -132,6 +132,14 @@ final class AuditCluster implements AutoCloseable {
             .put("host", "127.0.0.1")
             .put("lane_directory", sharedMemoryDirectory.resolve("second-lanes").toString());
       }
+    }
+    if (settings.hasGateway() && isCurrentRelease) {
+      // Both gateways serve all lanes. The recorders take theirs from the second table.
+      ((ObjectNode) root.required("gateway").required(0))
+          .putArray("lanes")
+          .add(settings.laneCount() - 1);
+      var lanes = (ArrayNode) root.required("gateway").required(1).required("lanes");
+      lanes.remove(lanes.size() - 1);
     }
     EditableToml.writeTree(configFile, root);
     config = ClusterFile.read(configFile);
@@ -172,27 +180,9 @@ final class AuditCluster implements AutoCloseable {
     return settings.hasGateway();
   }
 
-  /** Returns the gateways that serve network lanes: all or none. */
+  /** Returns the gateways if their links have proxies, and otherwise none. */
   List<ManagedProcess> getNetworkGateways() {
-    return settings.hasNetworkLanes() ? gateways : List.of();
-  }
-
-  /** Returns the index of the lane directory that the gateway uses. */
-  int getGatewayHostIndex() {
-    return gatewayHostIndex;
-  }
-
-  /** Changes the table of the stopped gateway. Both hosts see its directory. */
-  void moveGateway(int hostIndex) throws IOException {
-    if (hasFixGateway() && hostIndex != gatewayHostIndex) {
-      gatewayHostIndex = hostIndex;
-      findings.addCount("gateway moves", 1);
-      Path file = directory.resolve(gateways.getFirst().getName() + ".toml");
-      ObjectNode tree = EditableToml.readTree(file);
-      ((ObjectNode) tree.required("gateway").required(0))
-          .put("lane_directory", config.getLaneDirectories().get(hostIndex).toString());
-      EditableToml.writeTree(file, tree);
-    }
+    return gateways.size() > 1 ? gateways : List.of();
   }
 
   /** Returns the recorder or the gateway of {@code lane}. */
@@ -363,7 +353,7 @@ final class AuditCluster implements AutoCloseable {
       }
     }
     for (int gatewayIndex = 0;
-        settings.hasNetworkLanes() && gatewayIndex < config.gateways().size();
+        config.gateways().size() > 1 && gatewayIndex < config.gateways().size();
         gatewayIndex++) {
       addGatewayProxies(
           new Route(processName, "gateway" + gatewayIndex),

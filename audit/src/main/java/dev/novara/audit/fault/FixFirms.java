@@ -4,12 +4,10 @@ import dev.novara.audit.check.Findings;
 import dev.novara.audit.check.Promise;
 import dev.novara.audit.fix.FixFirm;
 import dev.novara.audit.fix.FixRecord;
-import dev.novara.audit.record.Venue;
 import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
 /** The firms of the first lane of a cluster's first gateway, if it has one. */
@@ -24,14 +22,18 @@ final class FixFirms {
     void run() throws IOException, InterruptedException;
   }
 
-  /** Each logon calls {@code configSupplier}, so the firms follow a gateway that has moved. */
-  FixFirms(Supplier<ClusterConfig> configSupplier, long seed, Findings findings) {
+  /** It has no firm unless {@code isEnabled}. See {@link FixFirm} for {@code followsRestore}. */
+  FixFirms(
+      ClusterConfig config,
+      boolean isEnabled,
+      long seed,
+      boolean followsRestore,
+      Findings findings) {
     this.findings = findings;
-    ClusterConfig config = configSupplier.get();
-    if (config.gateways().stream().anyMatch(gateway -> !gateway.lanes().isEmpty())) {
+    if (isEnabled) {
       int lane = config.gateways().getFirst().lanes().getFirst();
-      for (int firm : Venue.fromConfig(config).getFirms(lane)) {
-        firms.add(new FixFirm(firm, () -> configSupplier.get().gateways().getFirst(), seed));
+      for (int firm = lane; firm < config.venue().firmCount(); firm += config.venue().laneCount()) {
+        firms.add(new FixFirm(firm, config.gateways(), seed, followsRestore));
       }
     }
   }

@@ -267,17 +267,12 @@ final class RandomFaultInjector {
     return switch (kind) {
       case KILL_SEQUENCER -> stop(sequencer, false);
       case KILL_GUARD -> stop(choose(cluster.guards, random), false);
-      case KILL_GATEWAY -> {
-        ManagedProcess gateway =
-            cluster.gateways.size() == 1
-                ? cluster.gateways.getFirst()
-                : choose(cluster.gateways, random);
-        Fault fault = stop(gateway, random.nextInt(4) == 0);
-        if (gateway.equals(cluster.gateways.getFirst())) {
-          cluster.moveGateway(random.nextInt(cluster.getConfig().getLaneDirectories().size()));
-        }
-        yield fault;
-      }
+      case KILL_GATEWAY ->
+          stop(
+              cluster.gateways.size() == 1
+                  ? cluster.gateways.getFirst()
+                  : choose(cluster.gateways, random),
+              random.nextInt(4) == 0);
       case KILL_CLIENT -> stop(choose(cluster.recorders, random), false);
       case CRASH_IN_CALLBACK -> crashInCallback(random);
       case KILL_REPLICA -> {

@@ -43,7 +43,7 @@ final class RecordFixCommand implements Callable<Integer> {
     }
     Files.createDirectories(directory);
     var findings = new Findings();
-    var firms = new FixFirms(() -> ClusterFile.read(config), seed, findings);
+    var firms = new FixFirms(ClusterFile.read(config), true, seed, false, findings);
     firms.setStage(FixFirm.Stage.RANDOM);
     firms.start();
     while (!Files.exists(directory.resolve(RecordCommand.STOP_FILE_NAME))) {

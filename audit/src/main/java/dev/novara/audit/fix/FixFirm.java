@@ -3,9 +3,9 @@ package dev.novara.audit.fix;
 import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 
 /** One firm's thread. It trades, and breaks, ends, resets and rewinds its session at random. */
 public final class FixFirm {
@@ -25,6 +25,7 @@ public final class FixFirm {
     DRAINING
   }
 
+  private final String idPrefix;
   private final FixRecord record;
   private final FixSession session;
   private final FixRequestGenerator generator;
@@ -38,17 +39,30 @@ public final class FixFirm {
   private String probeId = "";
   private long requestNanos;
 
-  public FixFirm(int firm, Supplier<ClusterConfig.Gateway> gatewaySupplier, long seed) {
+  /**
+   * Each Logon goes to a random one of {@code gateways}.
+   *
+   * @param followsRestore makes it reset its sequence numbers, and ignore the reports of the
+   *     requests before that restore
+   */
+  public FixFirm(
+      int firm, List<ClusterConfig.Gateway> gateways, long seed, boolean followsRestore) {
+    idPrefix = followsRestore ? "restore" + seed + "-" : "";
+    var gatewayRandom = new SplittableRandom(~seed << 12 ^ firm);
     record = new FixRecord(firm, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     session =
         new FixSession(
             firm,
-            gatewaySupplier,
+            () -> gateways.get(gatewayRandom.nextInt(gateways.size())),
+            gateways.getFirst().directory(),
             this::addReport,
             record.sessionViolations()::add,
             record::addLogon);
     random = new SplittableRandom(seed << 12 ^ firm);
-    generator = new FixRequestGenerator(random);
+    generator = new FixRequestGenerator(random, idPrefix);
+    if (followsRestore) {
+      session.requestReset();
+    }
   }
 
   public void start() {
@@ -138,6 +152,9 @@ public final class FixFirm {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes the counts.
   private void addReport(FixMessage report) {
+    if (!report.get(Tag.CL_ORD_ID).isEmpty() && !report.get(Tag.CL_ORD_ID).startsWith(idPrefix)) {
+      return;
+    }
     record.reports().add(report);
     acceptedCount += report.get(Tag.EXEC_TYPE).equals("0") ? 1 : 0;
     if (!probeId.isEmpty() && report.get(Tag.CL_ORD_ID).equals(probeId)) {

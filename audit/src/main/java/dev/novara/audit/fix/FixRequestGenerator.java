@@ -16,7 +16,10 @@ final class FixRequestGenerator {
 
   private long requestCount;
 
-  FixRequestGenerator(RandomGenerator random) {
+  private final String idPrefix;
+
+  FixRequestGenerator(RandomGenerator random, String idPrefix) {
+    this.idPrefix = idPrefix;
     this.random = random;
   }
 
@@ -112,7 +115,7 @@ final class FixRequestGenerator {
 
   private FixMessage createRequest(String type) {
     return FixMessage.create(type)
-        .set(Tag.CL_ORD_ID, type + ++requestCount)
+        .set(Tag.CL_ORD_ID, idPrefix + type + ++requestCount)
         .set(Tag.SYMBOL, "NOVARA")
         .set(Tag.TRANSACT_TIME, FixMessage.formatNow());
   }

@@ -40,6 +40,7 @@ final class FixSession {
 
   private final int firm;
   private final Supplier<ClusterConfig.Gateway> gatewaySupplier;
+  private final Path gatewayDirectory;
   private final Consumer<FixMessage> reportConsumer;
   private final Consumer<String> violationConsumer;
   private final LogonConsumer logonConsumer;
@@ -66,12 +67,14 @@ final class FixSession {
   FixSession(
       int firm,
       Supplier<ClusterConfig.Gateway> gatewaySupplier,
+      Path gatewayDirectory,
       Consumer<FixMessage> reportConsumer,
       Consumer<String> violationConsumer,
       LogonConsumer logonConsumer) {
     this.logonConsumer = logonConsumer;
     this.firm = firm;
     this.gatewaySupplier = gatewaySupplier;
+    this.gatewayDirectory = gatewayDirectory;
     this.reportConsumer = reportConsumer;
     this.violationConsumer = violationConsumer;
   }
@@ -89,9 +92,13 @@ final class FixSession {
     return nextSentNumber - 1;
   }
 
+  /** Makes the next Logon reset the sequence numbers. */
+  void requestReset() {
+    reset = Reset.DUE;
+  }
+
   void logOn(boolean sendsNextExpectedNumber) throws IOException {
     ClusterConfig.Gateway gateway = gatewaySupplier.get();
-    Path gatewayDirectory = gateway.directory();
     var address = new InetSocketAddress(gateway.host(), gateway.port());
     String password =
         Files.readString(gatewayDirectory.resolve("passwords/firm" + firm + ".password")).strip();

@@ -15,6 +15,7 @@ public record Venue(
     long boundNanos,
     long finalityBoundNanos,
     long networkLaneMask) {
+  /** The lanes of the remote clients are those that the second gateway's table names. */
   public static Venue fromConfig(ClusterConfig config) {
     VenueSettings settings = config.venue();
     return new Venue(
@@ -23,7 +24,9 @@ public record Venue(
         settings.bookCapacity(),
         config.boundNanos(),
         config.finalityBoundNanos(),
-        config.getNetworkLaneMask());
+        config.gateways().size() < 2
+            ? 0
+            : config.gateways().get(1).lanes().stream().mapToLong(lane -> 1L << lane).sum());
   }
 
   /** Returns whether the recorder registers {@code firm} for cancel on disconnect. */

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 final class BenchLauncher {
   private static final int MAX_TIMELINE_INTERVALS = 100_000;
 
-  private final Workload workload;
+  private Workload workload;
   private final RunOptions options;
   private final Consumer<String> progress;
   private final List<Fault> faults;
@@ -134,8 +134,17 @@ final class BenchLauncher {
   private Report runOnRunningCluster(Path configFile) throws IOException {
     ClusterConfig config = ClusterFile.read(configFile);
     checkVenue(configFile, config.venue());
-    if (options.via == Via.BINARY || config.getNetworkLaneMask() != 0) {
-      NetworkPlan.checkCluster(config, options.via);
+    if (options.via == Via.BINARY) {
+      NetworkPlan.checkCluster(config);
+    } else if (config.getNetworkLaneMask() != 0) {
+      int localLaneCount = config.listNetworkLanes().getFirst();
+      if (localLaneCount == 0) {
+        throw new NovaraException("lane 0 belongs to a gateway, so the run needs --via binary");
+      }
+      workload = workload.limitLanes(localLaneCount);
+      progress.accept(
+          "lane %d belongs to a gateway, so the firms of the lanes below it offer the whole load"
+              .formatted(localLaneCount));
     }
     if (faults.stream().anyMatch(fault -> fault.target() != Fault.Target.CLIENT)) {
       throw new NovaraException(

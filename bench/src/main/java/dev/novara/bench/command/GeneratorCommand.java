@@ -1,7 +1,5 @@
 package dev.novara.bench.command;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.novara.bench.Deadlines;
 import dev.novara.bench.load.GeneratorAgent;
 import dev.novara.bench.load.LaneDriver;
@@ -15,12 +13,12 @@ import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneListener;
 import dev.novara.client.RemoteClient;
-import dev.novara.client.RemoteConfig;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.ExtensionCommand;
 import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.config.RemoteConfigs;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.platform.thread.CpuList;
@@ -107,7 +105,7 @@ public final class GeneratorCommand implements ExtensionCommand {
                   sessions == null
                       ? openLane(config, directory, lane, listener, options)
                       : sessions.addSession(
-                          RemoteClient.open(readRemoteConfig(config, lane), listener, options))));
+                          RemoteClient.open(RemoteConfigs.read(config, lane), listener, options))));
     }
     return drivers;
   }
@@ -122,17 +120,6 @@ public final class GeneratorCommand implements ExtensionCommand {
         .setStateFile(directory.getClientState(lane))
         .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()));
     return new LoadClient.Local(LaneClient.open(laneDirectory, lane, listener, options));
-  }
-
-  private static RemoteConfig readRemoteConfig(ClusterConfig config, int firm) {
-    Path directory = config.gateways().getFirst().directory();
-    return RemoteConfig.parse(
-        config.gateways().stream()
-            .map(gateway -> gateway.host() + ":" + gateway.binaryPort())
-            .collect(joining(",")),
-        directory.resolve("tls.crt").toString(),
-        firm,
-        directory.resolve("passwords/firm" + firm + ".password").toString());
   }
 
   /** The benchmark ends this process if the lanes never connect. */

@@ -6,6 +6,7 @@ import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
+import dev.novara.protocol.ingress.IngressShards;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,7 +35,8 @@ record NetworkPlan(
         options.ingressThreadCount != null
             ? options.ingressThreadCount
             : Math.clamp(fittingCount, 1, Math.min(laneCount, MAX_DEFAULT_SHARD_COUNT));
-    Ranges.checkRange("--ingress-threads", shardCount, 1, laneCount);
+    Ranges.checkRange(
+        "--ingress-threads", shardCount, 1, Math.min(laneCount, IngressShards.MAX_SHARDS));
     int usedCount = shardCount * cpusPerShard;
     return usedCount >= spareCpus.size()
         ? new NetworkPlan(shardCount, options.gatewayCount, List.of(), List.of(), spareCpus)
@@ -60,21 +62,20 @@ record NetworkPlan(
     }
   }
 
-  /** Refuses a running cluster whose lanes do not all suit {@code via}. */
-  static void checkCluster(ClusterConfig config, Via via) {
-    for (int lane = 0; lane < config.venue().laneCount(); lane++) {
-      if (config.isNetworkLane(lane) != (via == Via.BINARY)) {
-        throw new NovaraException(
-            "--via binary needs a cluster with only network lanes, and --via lanes one without any, but lane %d is %s"
-                .formatted(lane, config.isNetworkLane(lane) ? "a network lane" : "local"));
-      }
+  /** Refuses a running cluster unless every firm can use the binary protocol at every gateway. */
+  static void checkCluster(ClusterConfig config) {
+    if (config.listNetworkLanes().size() < config.venue().laneCount()
+        || config.gateways().stream().anyMatch(gateway -> gateway.binaryPort() == 0)) {
+      throw new NovaraException(
+          "--via binary needs gateways with a binary_port that serve all lanes, but they serve "
+              + config.listNetworkLanes());
     }
   }
 
   /** A commit trace would time a remote request only up to its commit, so it is turned off. */
   void configureCluster(LocalClusterOptions cluster, int laneCount, List<Integer> sharedCpus) {
     cluster
-        .setNetworkLanes(IntStream.range(0, laneCount).boxed().toList(), gatewayCount)
+        .setGatewayLanes(IntStream.range(0, laneCount).boxed().toList(), gatewayCount)
         .setIngressThreads(shardCount, ingressCpus)
         .setGatewayCpus(
             gatewayCpus.isEmpty()

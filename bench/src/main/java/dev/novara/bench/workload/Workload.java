@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
  *
  * @param firmZipf the Zipf exponent of traffic over firms; firm 0 is the busiest
  * @param idGap the mean difference between consecutive client order ids of a firm
+ * @param laneLimit the firms of the lanes from this index on send nothing
  */
 public record Workload(
     String name,
@@ -23,7 +24,8 @@ public record Workload(
     Book book,
     Mix mix,
     FaultyLanes faultyLanes,
-    List<Phase> phases) {
+    List<Phase> phases,
+    int laneLimit) {
 
   public static final long MAX_RATE = 1_000_000_000;
   public static final long MAX_DURATION_MILLIS = 3_600_000;
@@ -45,12 +47,38 @@ public record Workload(
         1,
         MAX_DURATION_MILLIS);
     // A lane whose index is not below firmCount has no firm, and cannot send.
-    int lastLane = Math.min(laneCount, firmCount) - 1;
+    int lastLane = Math.min(laneLimit, firmCount) - 1;
     for (Phase phase : phases) {
       checkLanes("phase.burst_lanes", phase.burst().lanes(), lastLane);
     }
     checkLanes("faulty_lanes.never_read", faultyLanes.neverReading(), lastLane);
     checkLanes("faulty_lanes.skewed", faultyLanes.skewed(), lastLane);
+  }
+
+  /** Creates a workload in which all firms send. */
+  public Workload(
+      String name,
+      long seed,
+      int laneCount,
+      int firmCount,
+      double firmZipf,
+      long idGap,
+      Book book,
+      Mix mix,
+      FaultyLanes faultyLanes,
+      List<Phase> phases) {
+    this(
+        name,
+        seed,
+        laneCount,
+        firmCount,
+        firmZipf,
+        idGap,
+        book,
+        mix,
+        faultyLanes,
+        phases,
+        laneCount);
   }
 
   /** The shape of the book. */
@@ -180,7 +208,46 @@ public record Workload(
 
   private Workload replacePhases(List<Phase> newPhases) {
     return new Workload(
-        name, seed, laneCount, firmCount, firmZipf, idGap, book, mix, faultyLanes, newPhases);
+        name,
+        seed,
+        laneCount,
+        firmCount,
+        firmZipf,
+        idGap,
+        book,
+        mix,
+        faultyLanes,
+        newPhases,
+        laneLimit);
+  }
+
+  /** Returns this workload with the same total rates on the lanes below {@code limit}. */
+  public Workload limitLanes(int limit) {
+    List<Phase> newPhases = phases.stream().map(phase -> limitLanes(phase, limit)).toList();
+    return new Workload(
+        name,
+        seed,
+        laneCount,
+        firmCount,
+        firmZipf,
+        idGap,
+        book,
+        mix,
+        faultyLanes,
+        newPhases,
+        limit);
+  }
+
+  private static Phase limitLanes(Phase phase, int limit) {
+    Burst burst = phase.burst();
+    List<Integer> lanes = burst.lanes().stream().filter(lane -> lane < limit).toList();
+    double factor = lanes.isEmpty() ? 1 : (double) burst.lanes().size() / lanes.size();
+    return new Phase(
+        phase.durationMillis(),
+        phase.rate(),
+        phase.arrivals(),
+        new Burst(lanes, burst.durationMicros(), burst.rate() * factor, burst.periodMicros()),
+        phase.sweep());
   }
 
   /** Returns the settings of a venue that holds this workload. */
@@ -190,9 +257,9 @@ public record Workload(
         laneCount, firmCount, (int) Math.min(capacity, Limits.MAX_BOOK_CAPACITY));
   }
 
-  /** Returns the count of lanes that have a firm. */
+  /** Returns the count of lanes that have a firm which sends. */
   public int getActiveLaneCount() {
-    return Math.min(laneCount, firmCount);
+    return Math.min(laneLimit, firmCount);
   }
 
   public long getDurationNanos() {
@@ -202,7 +269,9 @@ public record Workload(
   /** Returns each firm's share of the traffic. */
   public double[] computeFirmShares() {
     double[] weights =
-        IntStream.range(0, firmCount).mapToDouble(firm -> Math.pow(firm + 1, -firmZipf)).toArray();
+        IntStream.range(0, firmCount)
+            .mapToDouble(firm -> firm % laneCount < laneLimit ? Math.pow(firm + 1, -firmZipf) : 0)
+            .toArray();
     double total = Arrays.stream(weights).sum();
     return Arrays.stream(weights).map(weight -> weight / total).toArray();
   }
@@ -212,7 +281,9 @@ public record Workload(
     double[] firmShares = computeFirmShares();
     double[] laneShares = new double[getActiveLaneCount()];
     for (int firm = 0; firm < firmCount; firm++) {
-      laneShares[firm % laneCount] += firmShares[firm];
+      if (firm % laneCount < laneLimit) {
+        laneShares[firm % laneCount] += firmShares[firm];
+      }
     }
     return laneShares;
   }

@@ -75,7 +75,7 @@ public final class LaneCommand {
     if (Members.listLocalLaneDirectories(config).isEmpty()) {
       throw new NovaraException("no sequencer of the cluster file runs on this host");
     }
-    if (isGatewayLane(config, options.lane)) {
+    if (config.isNetworkLane(options.lane)) {
       throw new NovaraException(
           "lane "
               + options.lane
@@ -188,11 +188,6 @@ public final class LaneCommand {
     try (FeedQueries queries = FeedAccess.load(config, Principal.OPERATOR, timeout).openQueries()) {
       return queries.getFirms(0).contains(firm);
     }
-  }
-
-  private static boolean isGatewayLane(ClusterConfig config, int lane) {
-    return config.isNetworkLane(lane)
-        || config.gateways().stream().anyMatch(gateway -> gateway.lanes().contains(lane));
   }
 
   private static void checkNoRevocationIsPending(ClusterConfig config, int lane) {

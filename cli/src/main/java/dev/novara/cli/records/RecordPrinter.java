@@ -14,9 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
-/**
- * Prints the records of a range of steps as CSV, from a feed or from files. No cell needs quotes.
- */
+/** Prints the records of a range of steps as CSV, from a feed or from files. */
 abstract class RecordPrinter implements FeedListener {
   static final String CLOSED_OUTPUT_MESSAGE =
       "cannot write to standard output, so the rows are incomplete";
@@ -85,9 +83,13 @@ abstract class RecordPrinter implements FeedListener {
     return true;
   }
 
+  /** Is called before {@code feed} reads the range from {@code log}. */
+  void prepareFeed(StoredLog log, StoredFeed feed) {}
+
   final void printStoredRecords(
       StoredLog log, ProgressReporter progress, Consumer<String> defectListener) {
     try (var feed = new StoredFeed(log, printsSteps(), progress::addProgress)) {
+      prepareFeed(log, feed);
       feed.readRecords(firstStep, lastStep, this::printRecord, defectListener);
     } finally {
       flushRows();

@@ -2,7 +2,9 @@ package dev.novara.cli.records;
 
 import dev.novara.cli.FeedAccess;
 import dev.novara.cli.FeedNames;
+import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.command.OrderLabels;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -12,9 +14,13 @@ import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.net.Principal;
+import dev.novara.replica.feed.StoredFeed;
 import dev.novara.replica.storage.StoredLog;
 import java.nio.file.Path;
+import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +34,9 @@ import picocli.CommandLine.Option;
     })
 public final class TradesCommand implements Callable<Integer> {
   private static final String HEADER =
-      "step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id,trade_id";
+      "step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id,trade_id,"
+          + "taker_account,taker_cl_ord_id,maker_account,maker_cl_ord_id";
+  private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[,\"\r\n]");
 
   @Mixin private FeedAccess.Options options = new FeedAccess.Options();
   @Mixin private StepRange range = new StepRange();
@@ -72,9 +80,14 @@ public final class TradesCommand implements Callable<Integer> {
     }
     var printer =
         new TradePrinter(range.getFirstStep(), range.getLastStep(finalStep, "final step"));
+    FeedFilter filter = firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE;
+    if (self.equals(Principal.OPERATOR)) {
+      filter = FeedFilter.GATEWAY;
+      printer.findLabelsIn(new FeedRecordSource(access, printer.lastStep));
+    }
     printer.printSubscription(
         access,
-        firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE,
+        filter,
         false,
         ProgressReporter.startForSteps(printer.firstStep, printer.lastStep)::addProgress);
     printer.checkOutput();
@@ -109,9 +122,58 @@ public final class TradesCommand implements Callable<Integer> {
     range.printEndOfFiles(lastStep, lastName);
   }
 
+  private static String quoteCell(String text) {
+    return SPECIAL_CHARACTER.matcher(text).find() ? '"' + text.replace("\"", "\"\"") + '"' : text;
+  }
+
   private final class TradePrinter extends RecordPrinter {
+    /** Is null for a key that gets no gateway records. */
+    private @Nullable LabelFinder labels;
+
     TradePrinter(long firstStep, long lastStep) {
       super(HEADER, firstStep, lastStep);
+    }
+
+    void findLabelsIn(LabelFinder.Source source) {
+      labels =
+          ServiceLoader.load(OrderLabels.class).stream()
+              .findFirst()
+              .map(provider -> new LabelFinder(provider, source, firstStep))
+              .orElse(null);
+    }
+
+    @Override
+    void prepareFeed(StoredLog log, StoredFeed feed) {
+      feed.setGatewayRecordListener(this::onGatewayRecord);
+      findLabelsIn(
+          new LabelFinder.Source() {
+            @Override
+            public long findFirstRecordStep(int orderFirm) {
+              return feed.getFirstRecordStep(orderFirm);
+            }
+
+            @Override
+            public void readRecords(long fromStep, long toStep, FeedListener listener) {
+              try (var earlierFeed = new StoredFeed(log, false, _ -> {})) {
+                earlierFeed.setGatewayRecordListener(listener::onGatewayRecord);
+                earlierFeed.readRecords(
+                    fromStep,
+                    toStep,
+                    _ -> true,
+                    defect -> {
+                      throw new NovaraException(defect);
+                    });
+              }
+            }
+          });
+    }
+
+    @Override
+    public void onGatewayRecord(
+        long step, long timeMicros, int recordFirm, DirectBuffer buffer, int offset, int length) {
+      if (labels != null) {
+        labels.onGatewayRecord(step, timeMicros, recordFirm, buffer, offset, length);
+      }
     }
 
     @Override
@@ -135,8 +197,16 @@ public final class TradesCommand implements Callable<Integer> {
         rows.append(
             FeedRecord.formatRecordId(
                 event.getStep(), event.getRecordIndex(), event.getTimeMicros()));
+        appendLabel(event.getTakerFirm(), event.getTakerOrderId(), event.getStep());
+        appendLabel(event.getMakerFirm(), event.getMakerOrderId(), event.getStep());
         rows.append('\n');
       }
+    }
+
+    private void appendLabel(int orderFirm, long orderId, long step) {
+      OrderLabels.Label label = labels == null ? null : labels.findLabel(orderFirm, orderId, step);
+      rows.append(',').append(label == null ? "" : quoteCell(label.account()));
+      rows.append(',').append(label == null ? "" : quoteCell(label.clOrdId()));
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.ingress.IngressShards;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -56,27 +57,21 @@ final class StarterCluster {
       names = "--gateway-lanes",
       paramLabel = "N",
       description =
-          "How many of the last lanes of a new cluster belong to its FIX gateway. Default: 1, or with up to 4 lanes 0, which is no gateway.")
+          "How many of the last lanes of a new cluster are traded through its gateways, over FIX or the binary protocol. Default: 1, or with up to 4 lanes 0, which is no gateway.")
   private @Nullable Integer gatewayLaneCount;
-
-  @Option(
-      names = "--network-lanes",
-      paramLabel = "N",
-      description =
-          "How many lanes before the --gateway-lanes are traded with the binary protocol, through any gateway. Default: 0, or 1 with several --gateways.")
-  private @Nullable Integer networkLaneOption;
 
   @Option(
       names = "--gateways",
       paramLabel = "N",
-      description = "Gateways of a new cluster with --network-lanes. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Gateways of a new cluster, each of which serves all --gateway-lanes. Default: ${DEFAULT-VALUE}.")
   private int gatewayCount = 1;
 
   @Option(
       names = "--ingress-threads",
       paramLabel = "N",
       description =
-          "Threads of each sequencer and gateway that share the --network-lanes. Default: ${DEFAULT-VALUE}.")
+          "Threads of each sequencer and gateway that share the --gateway-lanes. Default: ${DEFAULT-VALUE}.")
   private int ingressThreadCount = 1;
 
   @Option(
@@ -121,18 +116,19 @@ final class StarterCluster {
     if (!isSleeping && !layout.isDedicated()) {
       System.err.println(CpuLayout.describeSleepingMode(minimumCpuCount));
     }
-    int fixLaneCount = requireNonNullElse(gatewayLaneCount, laneCount > EXAMPLE_LANE_COUNT ? 1 : 0);
-    Ranges.checkRange("--gateway-lanes", fixLaneCount, 0, laneCount);
-    int firstFixLane = laneCount - fixLaneCount;
-    int networkLaneCount = requireNonNullElse(networkLaneOption, gatewayCount > 1 ? 1 : 0);
-    Ranges.checkRange("--network-lanes", networkLaneCount, 0, firstFixLane);
+    int networkLaneCount =
+        requireNonNullElse(
+            gatewayLaneCount, laneCount > EXAMPLE_LANE_COUNT || gatewayCount > 1 ? 1 : 0);
+    Ranges.checkRange("--gateway-lanes", networkLaneCount, 0, laneCount);
     Ranges.checkRange("--gateways", gatewayCount, 1, networkLaneCount == 0 ? 1 : MAX_GATEWAYS);
-    Ranges.checkRange("--ingress-threads", ingressThreadCount, 1, Math.max(networkLaneCount, 1));
+    Ranges.checkRange(
+        "--ingress-threads",
+        ingressThreadCount,
+        1,
+        Math.clamp(networkLaneCount, 1, IngressShards.MAX_SHARDS));
     return new LocalClusterOptions(venue, isSleeping ? CpuLayout.createSleeping() : layout)
-        .setGatewayLanes(IntStream.range(firstFixLane, laneCount).boxed().toList())
-        .setNetworkLanes(
-            IntStream.range(firstFixLane - networkLaneCount, firstFixLane).boxed().toList(),
-            gatewayCount)
+        .setGatewayLanes(
+            IntStream.range(laneCount - networkLaneCount, laneCount).boxed().toList(), gatewayCount)
         .setIngressThreads(ingressThreadCount, List.of())
         .setLimits(hasNoLimits ? Map.of() : ClusterFile.getDefaultLimits());
   }

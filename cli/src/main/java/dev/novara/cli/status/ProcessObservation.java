@@ -88,7 +88,7 @@ public record ProcessObservation(
       return this;
     }
     ClusterConfig.Gateway gateway = config.gateways().get(member.index());
-    int port = gateway.lanes().isEmpty() ? gateway.binaryPort() : gateway.port();
+    int port = gateway.port();
     Stream<String> hosts =
         isWildcard(host)
             ? config.sequencers().stream()

@@ -28,14 +28,11 @@ final class StatusEvaluator {
 
   private final List<ProcessObservation> processes;
   private final List<StatusResult> results;
-  private final List<Integer> gatewayLanes;
   private final List<ReplicaStatus> statuses;
   private final List<String> problems = new ArrayList<>();
   private final @Nullable ProcessObservation observedLeader;
 
-  private StatusEvaluator(
-      List<ProcessObservation> processes, List<StatusResult> results, List<Integer> gatewayLanes) {
-    this.gatewayLanes = gatewayLanes;
+  private StatusEvaluator(List<ProcessObservation> processes, List<StatusResult> results) {
     this.processes = processes;
     this.results = results;
     statuses = listStatuses(processes, results);
@@ -50,9 +47,8 @@ final class StatusEvaluator {
             .orElse(null);
   }
 
-  static ClusterStatus evaluate(
-      List<ProcessObservation> processes, List<StatusResult> results, List<Integer> gatewayLanes) {
-    return new StatusEvaluator(processes, results, gatewayLanes).createStatus();
+  static ClusterStatus evaluate(List<ProcessObservation> processes, List<StatusResult> results) {
+    return new StatusEvaluator(processes, results).createStatus();
   }
 
   /** Returns the highest final step that a replica of the venue's history has reported. */
@@ -179,7 +175,7 @@ final class StatusEvaluator {
 
   /** Returns whether those clients make the venue unavailable. */
   private boolean addUnservedClients(ProcessObservation leader) {
-    var unserved = new UnservedClients(leader, selectProcesses(Role.SEQUENCER), gatewayLanes);
+    var unserved = new UnservedClients(leader, selectProcesses(Role.SEQUENCER));
     problems.addAll(unserved.describeDirectories());
     return unserved.isOutage();
   }

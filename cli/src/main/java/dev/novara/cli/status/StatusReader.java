@@ -93,8 +93,7 @@ public final class StatusReader implements AutoCloseable {
     return StatusEvaluator.evaluate(
         RelayedObservations.completeAll(
             processes, view, member -> Files.exists(config.getCountersPath(member.getName()))),
-        results,
-        config.gateways().stream().flatMap(gateway -> gateway.lanes().stream()).toList());
+        results);
   }
 
   /**
@@ -164,7 +163,6 @@ public final class StatusReader implements AutoCloseable {
             ? CounterNames.GATEWAY_CYCLES
             : ReplicationAgent.ROUND_CYCLES_COUNTER;
     long cycleCount = process.getCounter(cycleCounter);
-    // A gateway without FIX lanes has no session thread.
     while ((member.role() == Role.SEQUENCER
             || process.counters().containsKey(CounterNames.GATEWAY_CYCLES))
         && process.state() == ProcessState.RUNNING) {

@@ -5,20 +5,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * The clients on other lane directories than that of the active sequencer. An idle gateway holds
- * its lanes too, so they count only while it sends requests.
- */
+/** The clients on other lane directories than that of the active sequencer. */
 final class UnservedClients {
   private final ProcessObservation leader;
-  private final List<Integer> gatewayLanes;
 
   /** One sequencer of each such directory that has a client. */
   private final Map<Long, ProcessObservation> standbysByDirectoryId = new LinkedHashMap<>();
 
-  UnservedClients(
-      ProcessObservation leader, List<ProcessObservation> sequencers, List<Integer> gatewayLanes) {
-    this.gatewayLanes = gatewayLanes;
+  UnservedClients(ProcessObservation leader, List<ProcessObservation> sequencers) {
     this.leader = leader;
     for (ProcessObservation sequencer : sequencers) {
       long directoryId = sequencer.getCounter(CounterNames.LANE_DIRECTORY_ID);
@@ -49,11 +43,7 @@ final class UnservedClients {
 
   private List<String> listWaitingLanes(ProcessObservation sequencer) {
     return sequencer.getCountersByLabel(CounterNames.LANE_CLIENT_STATE).entrySet().stream()
-        .filter(
-            lane ->
-                gatewayLanes.contains(Integer.valueOf(lane.getKey()))
-                    ? lane.getValue() == CounterNames.SENDING
-                    : lane.getValue() != 0)
+        .filter(lane -> lane.getValue() != 0)
         .map(Map.Entry::getKey)
         .toList();
   }

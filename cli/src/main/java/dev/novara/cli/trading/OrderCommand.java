@@ -3,13 +3,16 @@ package dev.novara.cli.trading;
 import dev.novara.cli.FeedAccess;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
+import dev.novara.client.OrderClient;
 import dev.novara.client.OrderRequest;
+import dev.novara.client.RemoteClient;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.ConfigOption;
 import dev.novara.cluster.command.EnumNames;
+import dev.novara.cluster.config.RemoteConfigs;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -31,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "order",
     description = {
-      "Sends one request from this host, and prints its response, events and finality.",
+      "Sends one request from this host or through a gateway, and prints its response, events and finality.",
       "Exits with 1 if it is rejected or revoked."
     },
     footer = {
@@ -100,23 +103,18 @@ public final class OrderCommand implements Callable<Integer> {
     Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
     // Reports a missing option before anything connects.
     createRequest(1);
-    int lane = config.venue().getLane(firm);
-    Path laneDirectory = findLaneDirectory(config);
+    boolean isRemote = config.isNetworkLane(config.venue().getLane(firm));
     Duration timeout = Duration.ofMillis(timeoutMillis);
     // A state file of its own leaves that of the lane's usual client untouched.
     Path stateDirectory = Files.createTempDirectory("novara-order-");
     var watcher = new OrderWatcher(System.out, timeout);
-    try (LaneClient client =
-        LaneClient.open(
-            laneDirectory,
-            lane,
-            watcher,
-            new LaneClientOptions()
-                .setStateFile(stateDirectory.resolve("state"))
-                .setOpenCapacity(OPEN_CAPACITY)
-                .setFeed(
-                    ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses())))) {
-      watcher.waitUntilConnected(client);
+    try (OrderClient client =
+        isRemote ? openRemoteClient(config, watcher) : openLane(config, stateDirectory, watcher)) {
+      watcher.waitUntilConnected(
+          client,
+          isRemote
+              ? "the firm has another session, or no gateway reaches an active sequencer"
+              : "no sequencer on this host has joined a quorum of replicas");
       long id =
           clientOrderId != null
               ? clientOrderId
@@ -125,6 +123,25 @@ public final class OrderCommand implements Callable<Integer> {
     } finally {
       IoUtil.delete(stateDirectory.toFile(), true);
     }
+  }
+
+  private OrderClient openLane(ClusterConfig config, Path stateDirectory, OrderWatcher watcher) {
+    int lane = config.venue().getLane(firm);
+    return LaneClient.open(
+        findLaneDirectory(config),
+        lane,
+        watcher,
+        new LaneClientOptions()
+            .setStateFile(stateDirectory.resolve("state"))
+            .setOpenCapacity(OPEN_CAPACITY)
+            .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses())));
+  }
+
+  private OrderClient openRemoteClient(ClusterConfig config, OrderWatcher watcher) {
+    return RemoteClient.open(
+        RemoteConfigs.read(config, firm),
+        watcher,
+        new LaneClientOptions().setOpenCapacity(OPEN_CAPACITY));
   }
 
   private OrderRequest createRequest(long id) {

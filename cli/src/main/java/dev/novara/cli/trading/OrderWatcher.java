@@ -2,8 +2,8 @@ package dev.novara.cli.trading;
 
 import dev.novara.client.ConnectionState;
 import dev.novara.client.EventKind;
-import dev.novara.client.LaneClient;
 import dev.novara.client.LaneListener;
+import dev.novara.client.OrderClient;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RejectReason;
@@ -28,15 +28,12 @@ final class OrderWatcher implements LaneListener {
     this.timeout = timeout;
   }
 
-  void waitUntilConnected(LaneClient client) {
-    pollUntil(
-        client,
-        () -> client.getConnectionState() == ConnectionState.CONNECTED,
-        "no sequencer on this host has joined a quorum of replicas");
+  void waitUntilConnected(OrderClient client, String timeoutCause) {
+    pollUntil(client, () -> client.getConnectionState() == ConnectionState.CONNECTED, timeoutCause);
   }
 
   /** Returns true if the request was accepted or filled, and became final. */
-  boolean sendRequest(LaneClient client, OrderRequest request) {
+  boolean sendRequest(OrderClient client, OrderRequest request) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (step == 0) {
       checkDeadline(
@@ -114,7 +111,7 @@ final class OrderWatcher implements LaneListener {
     hasEnded = true;
   }
 
-  private void pollUntil(LaneClient client, BooleanSupplier condition, String timeoutCause) {
+  private void pollUntil(OrderClient client, BooleanSupplier condition, String timeoutCause) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       checkDeadline(deadlineNanos, timeoutCause);

@@ -79,7 +79,7 @@ class FeedCommandsTest {
               "time     ", "fill     maker_firm=0 maker_order_id=1 side=sell price=100 quantity=5");
       assertThat(runCommand("trades", "--key-of-firm=0", "--firm=0").assertSuccess())
           .hasLineCount(2)
-          .containsPattern("Z,100,5,buy,,,0,1,[0-9]+-1-[0-9a-z]{10,}\n$");
+          .containsPattern("Z,100,5,buy,,,0,1,[0-9]+-1-[0-9a-z]{10,},,,,\n$");
       runCommand("trades", "--key-of-firm=0", "--firm=1").assertUserError("does not cover firm 1");
       runCommand("trades", "--to=1000").assertUserError("step 1000", "the final step is");
       for (String command : List.of("tail", "book", "controls", "status")) {

@@ -30,14 +30,14 @@ import picocli.CommandLine;
 public class InspectAndExportTest {
   public static final String TRADES =
       """
-      step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id,trade_id
-      4,,101,4,buy,3,1,0,1,4-1-0
-      9,,100,3,sell,2,2,1,3,9-1-0
-      10,,101,4,buy,3,3,0,1,10-1-0
-      10,,102,2,buy,3,3,2,1,10-2-0
-      15,,102,2,sell,3,4,2,3,15-1-0
-      15,,100,2,sell,3,4,1,3,15-2-0
-      20,,110,1,buy,1,5,0,9007199254740993,20-1-0
+      step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id,trade_id,taker_account,taker_cl_ord_id,maker_account,maker_cl_ord_id
+      4,,101,4,buy,3,1,0,1,4-1-0,,,,
+      9,,100,3,sell,2,2,1,3,9-1-0,,,,
+      10,,101,4,buy,3,3,0,1,10-1-0,,,,
+      10,,102,2,buy,3,3,2,1,10-2-0,,,,
+      15,,102,2,sell,3,4,2,3,15-1-0,,,,
+      15,,100,2,sell,3,4,1,3,15-2-0,,,,
+      20,,110,1,buy,1,5,0,9007199254740993,20-1-0,,,,
       """;
 
   @TempDir private Path clusterDirectory;
@@ -83,7 +83,7 @@ public class InspectAndExportTest {
                 .lines()
                 .skip(1))
         .containsExactly(
-            "15,,100,2,sell,3,4,1,3,15-2-0", "20,,110,1,buy,1,5,0,9007199254740993,20-1-0");
+            "15,,100,2,sell,3,4,1,3,15-2-0,,,,", "20,,110,1,buy,1,5,0,9007199254740993,20-1-0,,,,");
   }
 
   @Test

@@ -27,8 +27,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The states that a cluster on one host cannot easily be brought into. */
 class StatusEvaluatorTest {
-  private static final int GATEWAY_LANE = 5;
-
   private final Map<Member, ProcessObservation> processes = new LinkedHashMap<>();
   private final List<StatusResult> results = new ArrayList<>();
 
@@ -245,23 +243,6 @@ class StatusEvaluatorTest {
         .endsWith(": 0, 2");
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, HEALTHY", "true, DEGRADED"})
-  void gatewayOnAHostThatDoesNotLeadCountsOnlyWhileItSends(
-      boolean isSending, Health expectedHealth) {
-    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
-    putProcess(Role.SEQUENCER, 1, ProcessState.REMOTE, Map.of());
-    long laneMask = 1L << GATEWAY_LANE;
-    var leader = new Report(SequencerState.ACTIVE, Stall.NONE, 7, 9, 9, 9, 1, 1, 1, 5);
-    var standby =
-        new Report(
-            SequencerState.READY, Stall.NONE, 7, 9, 9, 9, 2, laneMask, isSending ? laneMask : 0, 5);
-
-    ClusterStatus status = evaluateStatus(new View(5, Map.of(), Map.of(0, leader, 1, standby)));
-
-    assertThat(status.health()).isEqualTo(expectedHealth);
-  }
-
   @Test
   void replicaThatDoesNotFlushTheFinalStepsIsLagging() {
     results.set(3, createResult(3, ReplicaState.SYNCED, 7, 990));
@@ -313,8 +294,7 @@ class StatusEvaluatorTest {
         StatusEvaluator.evaluate(
             RelayedObservations.completeAll(
                 List.copyOf(processes.values()), view, _ -> hasCountersFile),
-            results,
-            List.of());
+            results);
 
     assertThat(status.health()).isEqualTo(expectedHealth);
     assertThat(status.problems().getFirst()).contains(expectedProblem);
@@ -364,8 +344,7 @@ class StatusEvaluatorTest {
   }
 
   private ClusterStatus evaluateStatus() {
-    return StatusEvaluator.evaluate(
-        List.copyOf(processes.values()), results, List.of(GATEWAY_LANE));
+    return StatusEvaluator.evaluate(List.copyOf(processes.values()), results);
   }
 
   private ClusterStatus evaluateStatus(View view) {

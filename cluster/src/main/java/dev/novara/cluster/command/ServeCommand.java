@@ -8,6 +8,7 @@ import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.platform.thread.ThreadPriority;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.IdleMode;
 import java.lang.System.Logger.Level;
@@ -73,6 +74,9 @@ public abstract class ServeCommand implements Callable<Integer> {
               + config.keyDirectory()
               + " does not exist: copy the cluster's keys there, or create a new cluster with 'novara format'");
     }
+    if (role != Role.GUARD) {
+      addGatewayKeysIfLocal(config);
+    }
     ListenAddressCheck.checkMember(config, member);
     CpuAffinity.restrictProcess(
         Members.getBackgroundCpus(config, member, CpuAffinity.getAllowedCpus()));
@@ -81,6 +85,21 @@ public abstract class ServeCommand implements Callable<Integer> {
       CloseHelper.close(process);
       logEvent("stopped");
     };
+  }
+
+  /**
+   * A release up to 0.5.0 created none. Other hosts would need a copy, so they get no new keys
+   * here.
+   */
+  private static void addGatewayKeysIfLocal(ClusterConfig config) {
+    KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
+    if (keys.lacksGatewayKeys(config.gateways().size())
+        && Files.isWritable(config.keyDirectory())
+        && Members.listAll(config).stream()
+            .filter(member -> member.role() != Role.GATEWAY)
+            .allMatch(member -> Members.isLocalHost(Members.getHost(config, member)))) {
+      var unused = keys.addGatewayKeys(config.gateways().size());
+    }
   }
 
   private void logEvent(String event) {

@@ -9,16 +9,13 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
-import dev.novara.protocol.ingress.IngressShards;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.runtime.IdleMode;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +29,7 @@ public final class ClusterFile {
   private static final int MAX_BOUND_MICROS = 1_000_000;
   private static final int MAX_FINALITY_BOUND_MILLIS = 2_000;
   private static final int MAX_ELECTION_TIMEOUT_MILLIS = 60_000;
-  private static final int MAX_PORT = 65_535;
+  static final int MAX_PORT = 65_535;
   private static final int MAX_SEQUENCERS = 16;
 
   /** The round, encoder and replication threads. */
@@ -65,7 +62,7 @@ public final class ClusterFile {
       List<Replica> replica,
       List<Sequencer> sequencer,
       List<Guard> guard,
-      @Nullable List<Gateway> gateway) {
+      @Nullable List<GatewayTable> gateway) {
     Root {
       checkRange("bound_us", boundUs, MIN_BOUND_MICROS, MAX_BOUND_MICROS);
       checkRange("finality_bound_ms", finalityBoundMs, 1, MAX_FINALITY_BOUND_MILLIS);
@@ -84,7 +81,7 @@ public final class ClusterFile {
       checkReplicasAreDistinct(replica);
       checkLaneDirectories(sequencer, guard);
       checkResponderCpusAreDistinct(sequencer, guard);
-      checkGateways(requireNonNullElse(gateway, List.of()), venue, sequencer);
+      var unusedGateways = GatewayTable.createConfigs(gateway, venue.lanes(), replica);
     }
 
     ClusterConfig createConfig() {
@@ -108,9 +105,7 @@ public final class ClusterFile {
           replica.stream().map(Replica::createConfig).toList(),
           sequencer.stream().map(Sequencer::createConfig).toList(),
           guard.stream().map(Guard::createConfig).toList(),
-          gateway == null
-              ? List.of()
-              : gateway.stream().map(entry -> entry.createConfig(sequencer.getFirst())).toList());
+          GatewayTable.createConfigs(gateway, venue.lanes(), replica));
     }
   }
 
@@ -184,131 +179,6 @@ public final class ClusterFile {
     }
   }
 
-  record Gateway(
-      String host,
-      int port,
-      Path directory,
-      @Nullable Path laneDirectory,
-      @Nullable List<Integer> lanes,
-      @Nullable String symbol,
-      @Nullable String currency,
-      @Nullable Double tickSize,
-      @Nullable List<Integer> cpus,
-      @Nullable List<Integer> networkLanes,
-      @Nullable Integer binaryPort,
-      @Nullable List<Integer> ingressPorts) {
-    Gateway {
-      checkRange("port", port, 1, MAX_PORT);
-      checkRange("binary_port", binaryPort, 1, MAX_PORT);
-      if (lanes != null || networkLanes == null) {
-        checkRange("the length of lanes", lanes == null ? 0 : lanes.size(), 1, Limits.MAX_LANES);
-        if (laneDirectory == null) {
-          throw new NovaraException("a gateway with lanes needs a lane_directory");
-        }
-      }
-      checkCpus("cpus", cpus);
-      if (symbol != null && !symbol.matches("\\p{Print}{1,64}")) {
-        throw new NovaraException("symbol must have 1 to 64 printable ASCII characters");
-      }
-      if (currency != null && !currency.matches("[A-Za-z]{3}")) {
-        throw new NovaraException("currency must have three letters, but is \"" + currency + "\"");
-      }
-      // A double keeps 15 decimal digits, so a shorter number is recovered exactly.
-      if (tickSize != null
-          && (tickSize < 1e-9 || tickSize > 1e9 || convertTickSize(tickSize).precision() > 9)) {
-        throw new NovaraException(
-            "tick_size must be from 1e-9 to 1e9, with at most 9 significant digits, but is "
-                + tickSize);
-      }
-    }
-
-    private static BigDecimal convertTickSize(@Nullable Double tickSize) {
-      return tickSize == null ? BigDecimal.ONE : BigDecimal.valueOf(tickSize).stripTrailingZeros();
-    }
-
-    ClusterConfig.Gateway createConfig(Sequencer firstSequencer) {
-      return new ClusterConfig.Gateway(
-          host,
-          port,
-          directory,
-          requireNonNullElse(laneDirectory, firstSequencer.laneDirectory()),
-          requireNonNullElse(lanes, List.of()),
-          requireNonNullElse(symbol, ClusterConfig.Gateway.DEFAULT_SYMBOL),
-          requireNonNullElse(currency, ""),
-          convertTickSize(tickSize),
-          requireNonNullElse(cpus, List.of()),
-          requireNonNullElse(networkLanes, List.of()),
-          requireNonNullElse(binaryPort, 0),
-          requireNonNullElse(ingressPorts, List.of()));
-    }
-  }
-
-  private static void checkGateways(
-      List<Gateway> gateways, Venue venue, List<Sequencer> sequencers) {
-    Map<String, String> keysByResource = new HashMap<>();
-    for (int index = 0; index < gateways.size(); index++) {
-      Gateway gateway = gateways.get(index);
-      String prefix = "gateway[" + index + "].";
-      claimResource(keysByResource, gateway.host() + ":" + gateway.port(), prefix + "port");
-      claimResource(
-          keysByResource, gateway.host() + ":" + gateway.directory(), prefix + "directory");
-      ClusterConfig.Gateway config = gateway.createConfig(sequencers.getFirst());
-      for (int lane : config.lanes()) {
-        checkRange("each entry of " + prefix + "lanes", lane, 0, venue.lanes() - 1);
-        claimResource(keysByResource, "lane " + lane, prefix + "lanes");
-      }
-      BigDecimal firstTickSize = Gateway.convertTickSize(gateways.getFirst().tickSize());
-      if (Gateway.convertTickSize(gateway.tickSize()).compareTo(firstTickSize) != 0) {
-        throw new NovaraException(prefix + "tick_size must equal that of gateway[0]");
-      }
-      if (!Objects.equals(gateway.currency(), gateways.getFirst().currency())) {
-        throw new NovaraException(prefix + "currency must equal that of gateway[0]");
-      }
-      if (sequencers.stream()
-          .noneMatch(sequencer -> sequencer.laneDirectory().equals(config.laneDirectory()))) {
-        throw new NovaraException(prefix + "lane_directory must be that of a sequencer");
-      }
-    }
-    checkNetworkLanes(
-        gateways.stream().map(gateway -> gateway.createConfig(sequencers.getFirst())).toList(),
-        venue,
-        keysByResource);
-  }
-
-  /** {@code keysByResource} has the gateways' FIX ports and local lanes. */
-  private static void checkNetworkLanes(
-      List<ClusterConfig.Gateway> gateways, Venue venue, Map<String, String> keysByResource) {
-    List<Integer> lanes =
-        gateways.stream().flatMap(gateway -> gateway.networkLanes().stream()).distinct().toList();
-    for (int lane : lanes) {
-      checkRange("each entry of network_lanes", lane, 0, venue.lanes() - 1);
-      claimResource(keysByResource, "lane " + lane, "network_lanes");
-    }
-    for (int index = 0; index < gateways.size() && !lanes.isEmpty(); index++) {
-      ClusterConfig.Gateway gateway = gateways.get(index);
-      String prefix = "gateway[" + index + "].";
-      if (gateway.binaryPort() == 0 || gateway.ingressPorts().isEmpty()) {
-        throw new NovaraException(
-            prefix
-                + "binary_port and ingress_ports are required, because every gateway serves the network_lanes");
-      }
-      if (gateway.ingressPorts().size() != gateways.getFirst().ingressPorts().size()) {
-        throw new NovaraException(prefix + "ingress_ports must be as long as that of gateway[0]");
-      }
-      checkRange(
-          "the length of " + prefix + "ingress_ports",
-          gateway.ingressPorts().size(),
-          1,
-          Math.min(lanes.size(), IngressShards.MAX_SHARDS));
-      claimResource(
-          keysByResource, gateway.host() + ":" + gateway.binaryPort(), prefix + "binary_port");
-      for (int port : gateway.ingressPorts()) {
-        checkRange("each entry of " + prefix + "ingress_ports", port, 1, MAX_PORT);
-        claimResource(keysByResource, gateway.host() + ":" + port, prefix + "ingress_ports");
-      }
-    }
-  }
-
   private static void checkReplicasAreDistinct(List<Replica> replicas) {
     Map<String, String> keysByResource = new HashMap<>();
     for (int index = 0; index < replicas.size(); index++) {
@@ -347,8 +217,7 @@ public final class ClusterFile {
     }
   }
 
-  private static void claimResource(
-      Map<String, String> keysByResource, String resource, String key) {
+  static void claimResource(Map<String, String> keysByResource, String resource, String key) {
     String otherKey = keysByResource.put(resource, key);
     if (otherKey != null) {
       throw new NovaraException(otherKey + " and " + key + " both name " + resource);
@@ -376,13 +245,13 @@ public final class ClusterFile {
     }
   }
 
-  private static void checkCpus(String key, @Nullable List<Integer> cpus) {
+  static void checkCpus(String key, @Nullable List<Integer> cpus) {
     if (cpus != null) {
       cpus.forEach(cpu -> checkRange("each entry of " + key, cpu, 0, CpuAffinity.MAX_CPUS - 1));
     }
   }
 
-  private static void checkRange(String key, @Nullable Number value, long minimum, long maximum) {
+  static void checkRange(String key, @Nullable Number value, long minimum, long maximum) {
     if (value != null) {
       Ranges.checkRange(key, value.longValue(), minimum, maximum);
     }

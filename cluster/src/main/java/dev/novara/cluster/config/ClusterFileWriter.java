@@ -106,11 +106,7 @@ public final class ClusterFileWriter {
       appendEntry("host", gateway.host());
       appendEntry("port", gateway.port());
       appendEntry("directory", gateway.directory());
-      if (!gateway.lanes().isEmpty()) {
-        appendEntry("lane_directory", gateway.laneDirectory());
-        appendEntry("lanes", gateway.lanes());
-      }
-      appendEntry("network_lanes", gateway.networkLanes());
+      appendEntry("lanes", gateway.lanes());
       if (gateway.binaryPort() != 0) {
         appendEntry("binary_port", gateway.binaryPort());
       }

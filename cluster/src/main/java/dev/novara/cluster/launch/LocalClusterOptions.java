@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** The settings of a new cluster, from which its configuration is derived. */
 public final class LocalClusterOptions {
-  public static final int PORT_COUNT = 2 * Limits.REPLICA_COUNT + 1;
+  public static final int PORT_COUNT = 2 * Limits.REPLICA_COUNT + 3;
 
   /** Not /tmp, which is often a tmpfs, where a flush costs nothing. */
   public static final Path DEFAULT_PARENT_DIRECTORY =
@@ -31,8 +31,7 @@ public final class LocalClusterOptions {
   private boolean isCommitTraceEnabled;
   private boolean isKeepingFiles;
   private List<Integer> gatewayLanes = List.of();
-  private List<Integer> networkLanes = List.of();
-  private int gatewayCount = 1;
+  private int gatewayCount;
   private int laneDirectoryCount = 1;
   private int ingressThreadCount = 1;
   private List<Integer> ingressCpus = List.of();
@@ -74,16 +73,15 @@ public final class LocalClusterOptions {
     return this;
   }
 
-  /** Adds a FIX gateway that owns {@code lanes}, unless they are none. */
+  /** Adds one gateway that serves {@code lanes}, unless they are none. */
   public LocalClusterOptions setGatewayLanes(List<Integer> lanes) {
-    gatewayLanes = lanes;
-    return this;
+    return setGatewayLanes(lanes, 1);
   }
 
-  /** Adds {@code gatewayCount} gateways that each serve all {@code lanes}, unless they are none. */
-  public LocalClusterOptions setNetworkLanes(List<Integer> lanes, int gatewayCount) {
-    networkLanes = lanes;
-    this.gatewayCount = gatewayCount;
+  /** Adds {@code count} gateways that each serve all {@code lanes}, unless they are none. */
+  public LocalClusterOptions setGatewayLanes(List<Integer> lanes, int count) {
+    gatewayLanes = lanes;
+    gatewayCount = lanes.isEmpty() ? 0 : count;
     return this;
   }
 
@@ -145,7 +143,6 @@ public final class LocalClusterOptions {
       String sequencerHost,
       List<String> replicaHosts,
       List<Integer> ports) {
-    Path laneDirectory = getLaneDirectory(memoryDirectory, 0);
     return new ClusterConfig(
         venue,
         limits,
@@ -186,15 +183,14 @@ public final class LocalClusterOptions {
                         getLaneDirectory(memoryDirectory, index),
                         layout.guardCpus().get(index)))
             .toList(),
-        IntStream.range(0, countGateways())
-            .mapToObj(
-                index -> createGateway(index, sequencerHost, dataDirectory, laneDirectory, ports))
+        IntStream.range(0, gatewayCount)
+            .mapToObj(index -> createGateway(index, sequencerHost, dataDirectory, ports))
             .toList());
   }
 
   /** Returns the count of ports that {@link #createConfig} needs. */
   public int getPortCount() {
-    return Math.max(PORT_COUNT, 2 * Limits.REPLICA_COUNT + countGateways() * countGatewayPorts());
+    return 2 * Limits.REPLICA_COUNT + gatewayCount * countGatewayPorts();
   }
 
   private Path getLaneDirectory(Path memoryDirectory, int memberIndex) {
@@ -202,30 +198,24 @@ public final class LocalClusterOptions {
     return memoryDirectory.resolve(index == 0 ? "lanes" : "lanes" + index);
   }
 
-  private int countGateways() {
-    return networkLanes.isEmpty() ? Math.min(gatewayLanes.size(), 1) : gatewayCount;
-  }
-
   private int countGatewayPorts() {
-    return networkLanes.isEmpty() ? 1 : 2 + ingressThreadCount;
+    return 2 + ingressThreadCount;
   }
 
   private ClusterConfig.Gateway createGateway(
-      int index, String host, Path dataDirectory, Path laneDirectory, List<Integer> allPorts) {
+      int index, String host, Path dataDirectory, List<Integer> allPorts) {
     int firstIndex = 2 * Limits.REPLICA_COUNT + index * countGatewayPorts();
     List<Integer> ports = allPorts.subList(firstIndex, firstIndex + countGatewayPorts());
     return new ClusterConfig.Gateway(
         host,
         ports.getFirst(),
         dataDirectory.resolve("gateway" + index),
-        laneDirectory,
-        index == 0 ? gatewayLanes : List.of(),
+        gatewayLanes,
         ClusterConfig.Gateway.DEFAULT_SYMBOL,
         "",
         BigDecimal.ONE,
         gatewayCpus,
-        networkLanes,
-        networkLanes.isEmpty() ? 0 : ports.get(1),
+        ports.get(1),
         ports.stream().skip(2).toList());
   }
 

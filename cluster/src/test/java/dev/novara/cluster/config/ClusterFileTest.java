@@ -85,7 +85,7 @@ class ClusterFileTest {
         host = "192.0.2.1"
         port = 7410
         directory = "gateway"
-        network_lanes = [46, 47]
+        lanes = [46, 47]
         binary_port = 7411
         ingress_ports = [7412, 7413]
         """;
@@ -95,18 +95,12 @@ class ClusterFileTest {
         .containsExactly(IngressShards.NO_SHARD, 0, 1, 1);
 
     Map.of(
-            second.replace("binary_port = 7411", ""),
-            "gateway[1].binary_port and ingress_ports are required",
             second.replace(", 7413", ""),
             "gateway[1].ingress_ports must be as long as",
             second.replace("7413", "7411"),
             "both name 192.0.2.2:7411",
             second.replace("46", "49"),
-            "each entry of network_lanes must be from 0 to 48",
-            second + "lanes = [46]\n",
-            "a gateway with lanes needs a lane_directory",
-            second + "lanes = [46]\nlane_directory = \"/run/novara/lanes\"\n",
-            "gateway[1].lanes and network_lanes both name lane 46")
+            "each entry of gateway[1].lanes must be from 0 to 48")
         .forEach(
             (table, message) ->
                 assertThatThrownBy(() -> readVariant(text -> text + first + table))
@@ -114,7 +108,7 @@ class ClusterFileTest {
   }
 
   @Test
-  void givesEachLaneToOneGatewayAtMost() throws IOException {
+  void readsTheGatewayTablesOfEarlierReleases() throws IOException {
     String table =
         """
         [[gateway]]
@@ -127,8 +121,14 @@ class ClusterFileTest {
     String first = table.formatted(7410, "47, 48");
     assertThat(readVariant(text -> text + first).gateways().getFirst().lanes())
         .containsExactly(47, 48);
-    assertThatThrownBy(() -> readVariant(text -> text + first + table.formatted(7411, "48")))
-        .hasMessageEndingWith("gateway[0].lanes and gateway[1].lanes both name lane 48");
+    ClusterConfig config = readVariant(text -> text + first + table.formatted(7411, "1"));
+    assertThat(config.listNetworkLanes()).containsExactly(1, 47, 48);
+    assertThat(config.gateways())
+        .extracting(ClusterConfig.Gateway::ingressPorts)
+        .containsExactly(List.of(7412), List.of(7413));
+    assertThat(config.gateways()).extracting(ClusterConfig.Gateway::binaryPort).containsOnly(0);
+    assertThatThrownBy(() -> readVariant(text -> text + table.formatted(7410, "")))
+        .hasMessageContaining("must name at least one of the lanes");
     assertThatThrownBy(() -> readVariant(text -> text + table.formatted(7410, "49")))
         .hasMessageContaining("each entry of gateway[0].lanes must be from 0 to 48");
     String tickSize = "tick_size = 0.07\n";

@@ -32,6 +32,7 @@ import org.agrona.CloseHelper;
 import org.agrona.concurrent.NoOpIdleStrategy;
 import org.agrona.concurrent.SleepingIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the threads that serve the binary protocol. */
 public final class BinaryGateway implements AutoCloseable {
@@ -41,11 +42,12 @@ public final class BinaryGateway implements AutoCloseable {
   /** In a spinning cluster, a shard's thread sleeps only after this long without a request. */
   private static final long SPIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private final BinaryAcceptor acceptor;
+  private final @Nullable BinaryAcceptor acceptor;
   private final IngressShards shards;
   private final List<ShardPort> ports;
 
-  private BinaryGateway(BinaryAcceptor acceptor, IngressShards shards, List<ShardPort> ports) {
+  private BinaryGateway(
+      @Nullable BinaryAcceptor acceptor, IngressShards shards, List<ShardPort> ports) {
     this.acceptor = acceptor;
     this.shards = shards;
     this.ports = ports;
@@ -72,14 +74,16 @@ public final class BinaryGateway implements AutoCloseable {
     Credentials credentials = keys.loadCredentials(Principal.ofGateway(index));
     IngressShards shards = IngressShards.from(config);
     SharedFiles files = SharedFiles.load(config, index);
-    var acceptor =
-        new BinaryAcceptor(
-            new InetSocketAddress(gateway.host(), gateway.binaryPort()),
-            files.tlsContext(),
-            files.passwords(),
-            firm -> shards.findShard(firm) != IngressShards.NO_SHARD,
-            keys.getClusterId(),
-            config.finalityBoundNanos());
+    BinaryAcceptor acceptor =
+        gateway.binaryPort() == 0
+            ? null
+            : new BinaryAcceptor(
+                new InetSocketAddress(gateway.host(), gateway.binaryPort()),
+                files.tlsContext(),
+                files.passwords(),
+                firm -> shards.findShard(firm) != IngressShards.NO_SHARD,
+                keys.getClusterId(),
+                config.finalityBoundNanos());
     Supplier<FeedQueries> queryFactory =
         () -> FeedQueries.create(credentials, config.getFeedAddresses(), QUERY_TIMEOUT);
     // An order query can be large, so no bind waits behind one.
@@ -90,7 +94,7 @@ public final class BinaryGateway implements AutoCloseable {
                 FeedClient.create(credentials, config.getFeedAddresses(), listener)
                     .selectLanes(shards.laneMask()),
             new ReplicaQueries(queryFactory, "replay-queries")::findFirstOrderStep,
-            acceptor::hasLogins,
+            () -> acceptor != null && acceptor.hasLogins(),
             SystemNanoClock.INSTANCE);
     List<ShardAgent> agents = new ArrayList<>();
     for (int shard = 0; shard < shards.shardCount(); shard++) {
@@ -105,13 +109,13 @@ public final class BinaryGateway implements AutoCloseable {
               orderQueries,
               config.idleMode() == IdleMode.SPIN ? SPIN_NANOS : 0,
               counters.getCounter("binary_sessions"),
-              // The counter has one writer, which is the FIX session thread if there is one.
-              (shard == 0 && gateway.lanes().isEmpty() ? counters : Counters.createInMemory())
-                  .getCounter(CounterNames.GATEWAY_CYCLES)));
+              counters.getCounter(CounterNames.GATEWAY_CYCLES)));
     }
     threads.start(follower, new SleepingIdleStrategy(FOLLOWER_SLEEP_NANOS), CpuAffinity.UNPINNED);
     agents.forEach(agent -> threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED));
-    acceptor.start(login -> agents.get(shards.findShard(login.firm)).addLogin(login));
+    if (acceptor != null) {
+      acceptor.start(login -> agents.get(shards.findShard(login.firm)).addLogin(login));
+    }
     return new BinaryGateway(acceptor, shards, agents.stream().map(ShardAgent::getPort).toList());
   }
 }

@@ -121,7 +121,8 @@ final class Binding implements IngressSession.Listener {
     switch (cause) {
       case UNKNOWN_FIRM -> owner.logOut(true, "firm " + owner.firm + " does not exist");
       case NOT_A_NETWORK_FIRM ->
-          owner.logOut(true, "the sequencer's cluster file lacks the firm's lane in network_lanes");
+          owner.logOut(
+              true, "the sequencer's cluster file lacks the firm's lane in the gateways' lanes");
       case INVALID_TIMEOUT ->
           owner.logOut(true, "disconnectTimeoutNanos must be 0, or at least the finality bound");
       case TOO_MANY_REQUESTS ->

@@ -106,7 +106,7 @@ final class ShardAgent implements Agent, Venue {
 
   @Override
   public int doWork() {
-    cycleCount.incrementRelease();
+    cycleCount.increment();
     int workCount = endpoint.poll(chooseWaitNanos()) + port.poll();
     long nowNanos = System.nanoTime();
     for (Login login = newLogins.poll(); login != null; login = newLogins.poll()) {

@@ -4,7 +4,6 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.HistoryDivergedException;
-import dev.novara.gateway.lane.FeedStallDetector;
 import dev.novara.protocol.feed.FeedFilter;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;

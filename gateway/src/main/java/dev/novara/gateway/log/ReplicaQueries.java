@@ -2,6 +2,7 @@ package dev.novara.gateway.log;
 
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -18,6 +19,23 @@ public final class ReplicaQueries {
     queries = factory.get();
     executor =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+
+  public CompletableFuture<FinalLog.Start> findStart(long laneMask) {
+    return startQuery(
+        source -> {
+          long finalStep = source.getFinalStep();
+          long firstStep = source.getFirstRecordStep(laneMask, finalStep);
+          return new FinalLog.Start(firstStep == 0 ? finalStep + 1 : firstStep, firstStep != 0);
+        });
+  }
+
+  public CompletableFuture<ControlState> findControlState() {
+    return startQuery(source -> source.getControlState(source.getFinalStep()));
+  }
+
+  public CompletableFuture<Long> findFinalStep() {
+    return startQuery(FeedQueries::getFinalStep);
   }
 
   public CompletableFuture<Long> findFirstOrderStep(int firm, long minStep) {

@@ -46,13 +46,13 @@ public final class CommandHandler {
    * Rejects a possible resend whose ClOrdID a sequence reset has released, if it may be another
    * request than the one that had this ClOrdID. That one's status would be a false answer.
    */
-  public boolean tryRejectAmbiguousResend(Command command, boolean precedesReset) {
+  public boolean tryRejectAmbiguousResend(Command command, RequestOrigin origin) {
     boolean isAmbiguous =
         command.kind() != Kind.STATUS
             && command.isPossibleResend()
             && isDuplicate(command)
             && !isDuplicate(command.clOrdId(), false)
-            && (orders.mayHaveLostReuse(command.clOrdId(), precedesReset)
+            && (orders.mayHaveLostReuse(command.clOrdId(), origin)
                 || !matchesOrder(command, findOrder(command.clOrdId())));
     if (!isAmbiguous) {
       return false;

@@ -20,7 +20,7 @@ public final class CommandParser {
   private static final int MAX_ID_LENGTH = 64;
 
   /** A longer value gets a session-level Reject, which does not repeat it. */
-  private static final int MAX_ECHOED_LENGTH = 128;
+  static final int MAX_ECHOED_LENGTH = 128;
 
   private static final List<Integer> ECHOED_TAGS =
       List.of(ClOrdID.FIELD, OrigClOrdID.FIELD, Account.FIELD, Symbol.FIELD, OrdStatusReqID.FIELD);

@@ -1,86 +1,63 @@
 package dev.novara.gateway.orders;
 
-import dev.novara.gateway.lane.RegistrationTracker;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One firm's cancel on disconnect, as the session thread sees it. See docs/cancel-on-disconnect.md.
- */
+/** One firm's cancel on disconnect. See docs/cancel-on-disconnect.md. */
 public final class DisconnectState {
-  /** What the lane client does for the firm. */
-  public enum Mode {
-    /** It does not name the firm, so a registration in the log runs into its timeout. */
-    RELEASED,
-    REGISTERED,
-    DISABLED
-  }
+  /**
+   * How long the gateway may be stopped before the venue cancels on disconnect. The nanosecond
+   * distinguishes the registrations of FIX sessions from other programs'.
+   */
+  public static final Duration TIMEOUT = Duration.ofSeconds(3).plusNanos(1);
+
+  /** The {@link #TIMEOUT} of releases 0.2.0 to 0.4.0. */
+  private static final long EARLIER_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long UNKNOWN = -1;
 
   private final PendingRequests pendingRequests;
 
-  /** Whether a session that asked for it is logged on, or was when the last process ended. */
+  /** Whether a session that asked for it is logged on, or was when the last owner ended. */
   private final Counter sessionFlag;
-
-  /** Whether the log may hold a registration. */
-  private final Counter registrationFlag;
-
-  /**
-   * Whether the log's registration is, or has replaced, another program's, and no session has had
-   * it. The gateway does not end it, because that program's orders would never be canceled.
-   */
-  private final Counter inheritedFlag;
-
-  /** Whether the gateway has requested no end of the registration since a session got it. */
-  private final Counter noEndRequestFlag;
 
   /** Whether release 0.4.0 or an earlier one made the registration that the log may hold. */
   private final Counter upgradedSessionFlag;
 
-  // The firm's RegistrationTracker.Status after its last reported step.
+  /** Whether the session's registration has ended: by its timeout, or by another program's bind. */
   private final Counter obsoleteCancelFlag;
-  private final Counter foreignRegistrationFlag;
 
   /** Whether the Logon that waits asks for it, or null if none waits. */
   private @Nullable Boolean isRequested;
 
-  private Change change = new Change(Mode.RELEASED, 0);
-  private boolean isConfirmed;
+  private boolean hasSession;
+  private long boundTimeoutNanos = UNKNOWN;
 
-  /** {@code index} tells the confirmation of this change from that of an earlier, equal one. */
-  public record Change(Mode mode, long index) {}
+  /** The timeout of another program's registration, which only an accepted Logon ends, or 0. */
+  private long inheritedTimeoutNanos = UNKNOWN;
 
-  public DisconnectState(Store store, int firm, PendingRequests pendingRequests) {
+  public DisconnectState(Store store, PendingRequests pendingRequests) {
     this.pendingRequests = pendingRequests;
-    sessionFlag = store.loadCounter(firm, "cancel_on_disconnect", 0);
-    registrationFlag = store.loadCounter(firm, "may_be_registered", sessionFlag.getValue());
-    inheritedFlag = store.loadCounter(firm, "is_registration_inherited", 0);
-    noEndRequestFlag = store.loadCounter(firm, "has_no_end_request", 0);
-    boolean isUpgraded =
-        store.precedesVersion5()
-            && (sessionFlag.getValue() != 0 || pendingRequests.hasDisconnectCancel());
-    upgradedSessionFlag = store.loadCounter(firm, "has_upgraded_session", isUpgraded ? 1 : 0);
-    obsoleteCancelFlag = store.loadCounter(firm, "is_cancel_obsolete", 0);
-    foreignRegistrationFlag = store.loadCounter(firm, "has_foreign_registration", 0);
+    sessionFlag = store.loadCounter("cancel_on_disconnect", 0);
+    upgradedSessionFlag = store.loadCounter("has_upgraded_session", 0);
+    obsoleteCancelFlag = store.loadCounter("is_cancel_obsolete", 0);
   }
 
-  public RegistrationTracker.Status getStatus() {
-    return new RegistrationTracker.Status(
-        obsoleteCancelFlag.getValue() != 0, foreignRegistrationFlag.getValue() != 0);
-  }
-
-  public void setStatus(RegistrationTracker.Status status) {
-    if (!status.equals(getStatus())) {
-      checkForeignRegistration();
-      obsoleteCancelFlag.setValue(status.isCancelObsolete() ? 1 : 0);
-      foreignRegistrationFlag.setValue(status.hasForeignRegistration() ? 1 : 0);
+  /** Takes a final step that sets the firm's timeout. */
+  public void trackRegistration(long timeoutNanos) {
+    if (!isSessionTimeout(timeoutNanos)) {
+      obsoleteCancelFlag.setValue(1);
+    }
+    if (timeoutNanos == 0 && inheritedTimeoutNanos != UNKNOWN) {
+      inheritedTimeoutNanos = 0;
     }
   }
 
-  public void setInherited(boolean isInherited) {
-    if (isInherited != (inheritedFlag.getValue() != 0)) {
-      inheritedFlag.setValue(isInherited ? 1 : 0);
-    }
+  /** Returns whether a session's cancel could only remove orders that other programs entered. */
+  public boolean isCancelObsolete() {
+    return obsoleteCancelFlag.getValue() != 0;
   }
 
   public void setRequested(@Nullable Boolean isRequested) {
@@ -90,9 +67,10 @@ public final class DisconnectState {
   public void startSession(boolean cancelsOnDisconnect) {
     sessionFlag.setValue(cancelsOnDisconnect ? 1 : 0);
     isRequested = null;
+    hasSession = true;
+    inheritedTimeoutNanos = 0;
     if (cancelsOnDisconnect) {
-      setInherited(false);
-      noEndRequestFlag.setValue(1);
+      obsoleteCancelFlag.setValue(0);
       upgradedSessionFlag.setValue(0);
     }
   }
@@ -101,46 +79,39 @@ public final class DisconnectState {
   public boolean endSession() {
     boolean cancelsOnDisconnect = sessionFlag.getValue() != 0;
     sessionFlag.setValue(0);
+    hasSession = false;
     return cancelsOnDisconnect;
   }
 
-  /** Returns the last change of the mode, which it first brings up to date. */
-  public Change updateMode() {
-    checkForeignRegistration();
-    Mode mode = selectMode();
-    if (mode != change.mode) {
-      change = new Change(mode, change.index + 1);
-      isConfirmed = false;
-      if (mode == Mode.REGISTERED) {
-        registrationFlag.setValue(1);
-      } else if (mode == Mode.DISABLED) {
-        noEndRequestFlag.setValue(0);
-      }
+  /** Returns whether the venue must not cancel by the timeout now. */
+  public boolean isLive() {
+    return !pendingRequests.hasDisconnectCancel()
+        && (Boolean.TRUE.equals(isRequested) || (hasSession && sessionFlag.getValue() != 0));
+  }
+
+  /** Returns the timeout with which the firm must be bound, if the log has {@code loggedNanos}. */
+  public long selectTimeoutNanos(long loggedNanos) {
+    if (inheritedTimeoutNanos == UNKNOWN || pendingRequests.hasDisconnectCancel()) {
+      // The venue cancels by itself if the gateway cannot.
+      return loggedNanos;
     }
-    return change;
+    boolean needsRegistration = isRequested == null ? sessionFlag.getValue() != 0 : isRequested;
+    return needsRegistration ? TIMEOUT.toNanos() : inheritedTimeoutNanos;
   }
 
-  /** Records that {@code finalChange} is in the final log. */
-  public void confirmChange(Change finalChange) {
-    if (finalChange.equals(updateMode())) {
-      isConfirmed = true;
-      if (change.mode == Mode.DISABLED) {
-        registrationFlag.setValue(0);
-        upgradedSessionFlag.setValue(0);
-      }
+  public void startBinding() {
+    boundTimeoutNanos = UNKNOWN;
+  }
+
+  /** Records a final bind with {@code timeoutNanos}, after the steps through its fence. */
+  public void confirmBinding(long timeoutNanos) {
+    boundTimeoutNanos = timeoutNanos;
+    if (inheritedTimeoutNanos == UNKNOWN) {
+      inheritedTimeoutNanos = isSessionTimeout(timeoutNanos) ? 0 : timeoutNanos;
     }
-  }
-
-  public boolean hasUpgradedRegistration() {
-    return upgradedSessionFlag.getValue() != 0;
-  }
-
-  public boolean hasNoEndRequest() {
-    return noEndRequestFlag.getValue() != 0;
-  }
-
-  public boolean mayBeRegistered() {
-    return registrationFlag.getValue() != 0;
+    if (hasSession && sessionFlag.getValue() != 0) {
+      obsoleteCancelFlag.setValue(0);
+    }
   }
 
   /** Returns whether the waiting Logon starts or ends a registration, and that is not final. */
@@ -149,29 +120,12 @@ public final class DisconnectState {
       return false;
     }
     return isRequested
-        ? updateMode().mode != Mode.REGISTERED || !isConfirmed
-        : sessionFlag.getValue() != 0 && registrationFlag.getValue() != 0;
+        ? pendingRequests.hasDisconnectCancel() || boundTimeoutNanos != TIMEOUT.toNanos()
+        : sessionFlag.getValue() != 0 && boundTimeoutNanos != 0;
   }
 
-  /** Records another program's registration, unless a session or its cancel may still end it. */
-  private void checkForeignRegistration() {
-    if (foreignRegistrationFlag.getValue() != 0
-        && sessionFlag.getValue() == 0
-        && !pendingRequests.hasDisconnectCancel()) {
-      setInherited(true);
-    }
-  }
-
-  private Mode selectMode() {
-    if (pendingRequests.hasDisconnectCancel()) {
-      // The venue cancels by itself if the gateway cannot.
-      return Mode.RELEASED;
-    }
-    if (isRequested == null ? sessionFlag.getValue() != 0 : isRequested) {
-      return Mode.REGISTERED;
-    }
-    return registrationFlag.getValue() == 0 || inheritedFlag.getValue() != 0
-        ? Mode.RELEASED
-        : Mode.DISABLED;
+  private boolean isSessionTimeout(long timeoutNanos) {
+    return timeoutNanos == TIMEOUT.toNanos()
+        || (timeoutNanos == EARLIER_TIMEOUT_NANOS && upgradedSessionFlag.getValue() != 0);
   }
 }

@@ -1,18 +1,19 @@
 package dev.novara.gateway.orders;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.novara.client.EventKind;
-import dev.novara.client.OrderEvent;
 import dev.novara.client.RejectReason;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
-import dev.novara.gateway.lane.RegistrationTracker;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.FeedStep;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that one final step did to one firm. */
+/** Everything that one final step did to one firm. It is stored but for transient fields. */
 public final class FinalStep {
   public final int firm;
   public final int epoch;
@@ -29,16 +30,24 @@ public final class FinalStep {
   /** The timeout of cancel on disconnect that the step sets, 0 if it ends one, or else -1. */
   public long disconnectTimeoutNanos = -1;
 
-  /** The firm's status after this step, or null if the lane has not tracked it. */
-  public RegistrationTracker.@Nullable Status registrationStatus;
+  /** The operator's or the venue's control that the step is, or null. */
+  public @Nullable ControlKind control;
+
+  /** Whether a FIX session had bound the firm when it sent {@link #result}. */
+  public boolean isFixRequest;
 
   /** The firm's request, if the step was one. */
   public @Nullable Result result;
 
   /** The gateway's request to which {@link #result} belongs, or null. */
-  public @Nullable LaneRequest request;
+  public transient @Nullable LaneRequest request;
 
-  public FinalStep(int firm, int epoch, long step, long timeMicros) {
+  @JsonCreator
+  public FinalStep(
+      @JsonProperty("firm") int firm,
+      @JsonProperty("epoch") int epoch,
+      @JsonProperty("step") long step,
+      @JsonProperty("timeMicros") long timeMicros) {
     this.firm = firm;
     this.epoch = epoch;
     this.step = step;
@@ -91,19 +100,23 @@ public final class FinalStep {
     }
   }
 
-  /**
-   * A fill or a cancel. {@code recordIndex} is its position in the feed's step, or 0 if unknown.
-   */
+  /** A fill or a cancel. {@code recordIndex} is its position in the feed's step. */
   public record Event(
-      EventKind kind, int recordIndex, long bookOrderId, Side side, int price, int quantity) {
-    public static Event copyOf(OrderEvent event) {
-      return new Event(
-          event.getKind(),
-          0,
-          event.getClientOrderId(),
-          event.getSide(),
-          event.getPrice(),
-          event.getQuantity());
+      EventKind kind, int recordIndex, long bookOrderId, Side side, int price, int quantity) {}
+
+  /** Returns whether it has nothing for the firm's FIX session. */
+  public boolean isEmpty() {
+    return result == null && control == null && disconnectTimeoutNanos < 0 && events.isEmpty();
+  }
+
+  /** Keeps only what has changed the orders with ids up to {@code lastOrderId}. */
+  public void removeOrdersAbove(long lastOrderId) {
+    events.removeIf(event -> event.bookOrderId > lastOrderId);
+    if (result != null
+        && !(result.hasTarget()
+            && result.targetId <= lastOrderId
+            && result.getRemovedQuantity() > 0)) {
+      result = null;
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.novara.gateway.orders;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
@@ -82,14 +81,10 @@ public record LaneRequest(
     return hasTerms(result) && result.quantity() == quantity;
   }
 
-  /** Overwrites {@code request} with this request, and returns it. */
-  public OrderRequest copyTo(OrderRequest request, long targetId) {
-    return request.setWords(
-        StepBatch.packHeader(
-            firm, type == RequestType.REPLACE ? OrderType.AMEND : type.getCode(), getFlags()),
-        id,
-        targetId,
-        StepBatch.packPriceQuantity(price, quantity));
+  /** Returns the header word of {@link StepBatch}. */
+  public long getHeader() {
+    return StepBatch.packHeader(
+        firm, type == RequestType.REPLACE ? OrderType.AMEND : type.getCode(), getFlags());
   }
 
   /** Store version 1 chose the flags by other rules, so only its side is compared. */

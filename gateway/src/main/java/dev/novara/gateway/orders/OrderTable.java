@@ -3,7 +3,7 @@ package dev.novara.gateway.orders;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
-import dev.novara.gateway.store.Store.Table;
+import dev.novara.gateway.store.Table;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +27,7 @@ public final class OrderTable {
   private static final String ORDER_ID_PREFIX = "\u0001";
 
   private final Store store;
-  private final int firm;
+
   private final Map<Long, Order> ordersById = new HashMap<>();
   private final Map<Long, Order> ordersByBookId = new HashMap<>();
   private final Map<String, Order> ordersByClOrdId = new HashMap<>();
@@ -51,19 +51,17 @@ public final class OrderTable {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   private record RetiredId(long index, @Nullable Order order, long orderId, boolean isRejected) {}
 
-  public OrderTable(Store store, int firm) {
+  public OrderTable(Store store) {
     this.store = store;
-    this.firm = firm;
-    retiredIdCount = store.loadCounter(firm, "retired_id_count", 0);
-    retiredIdCountAtReset = store.loadCounter(firm, "retired_id_count_at_reset", 0);
+
+    retiredIdCount = store.loadCounter("retired_id_count", 0);
+    retiredIdCountAtReset = store.loadCounter("retired_id_count_at_reset", 0);
     retiredIdCountAtPreviousReset =
-        store.loadCounter(
-            firm, "retired_id_count_at_previous_reset", retiredIdCountAtReset.getValue());
-    possibleReuseFlag = store.loadCounter(firm, "has_possible_reuse", 0);
-    boolean hasForgottenIds =
-        store.replacesLostStore() || retiredIdCount.getValue() > OLD_RETAINED_ID_COUNT;
-    forgottenIdFlag = store.loadCounter(firm, "has_forgotten_ids", hasForgottenIds ? 1 : 0);
-    store.listValues(Table.OPEN_ORDER, firm, Order.class).forEach(this::indexOrder);
+        store.loadCounter("retired_id_count_at_previous_reset", retiredIdCountAtReset.getValue());
+    possibleReuseFlag = store.loadCounter("has_possible_reuse", 0);
+    boolean hasForgottenIds = retiredIdCount.getValue() > OLD_RETAINED_ID_COUNT;
+    forgottenIdFlag = store.loadCounter("has_forgotten_ids", hasForgottenIds ? 1 : 0);
+    store.listValues(Table.OPEN_ORDER, Order.class).forEach(this::indexOrder);
   }
 
   public Collection<Order> getOpenOrders() {
@@ -79,7 +77,7 @@ public final class OrderTable {
   }
 
   @Nullable Order findForeignOrder(long bookOrderId) {
-    return store.findValue(Table.FOREIGN_ORDER, firm, bookOrderId, Order.class);
+    return store.findValue(Table.FOREIGN_ORDER, bookOrderId, Order.class);
   }
 
   /** Returns the order that {@code request} concerns if it is open, or null. */
@@ -133,7 +131,7 @@ public final class OrderTable {
   /** Ends the earlier meaning of a {@code clOrdId} that a new request may use, and does. */
   void reuseId(String clOrdId) {
     if (findRetiredId(clOrdId) != null) {
-      store.deleteValue(Table.HISTORY, firm, clOrdId);
+      store.deleteValue(Table.HISTORY, clOrdId);
     }
   }
 
@@ -150,7 +148,7 @@ public final class OrderTable {
     Order order = ordersById.get(orderId);
     if (order != null && isUnlinkedId(clOrdId)) {
       long index = Objects.requireNonNull(findRetiredId(clOrdId)).index;
-      store.putValue(Table.HISTORY, firm, clOrdId, new RetiredId(index, null, orderId, false));
+      store.putValue(Table.HISTORY, clOrdId, new RetiredId(index, null, orderId, false));
       order.hasAliases = true;
       saveOrder(order);
     }
@@ -169,20 +167,21 @@ public final class OrderTable {
 
   /**
    * Returns whether a request that used the released {@code clOrdId} again can have been lost, in a
-   * later reset or in a gap. One that {@code precedesReset} was in no gap since the last reset.
+   * later reset or in a gap, or can be this one.
    */
-  boolean mayHaveLostReuse(String clOrdId, boolean precedesReset) {
+  boolean mayHaveLostReuse(String clOrdId, RequestOrigin origin) {
     return Objects.requireNonNull(findRetiredId(clOrdId)).index
             < retiredIdCountAtPreviousReset.getValue()
-        || (possibleReuseFlag.getValue() != 0 && !precedesReset);
+        || origin == RequestOrigin.MAYBE_AFTER_RESET
+        || (origin == RequestOrigin.CREATED_BEFORE_RESET && possibleReuseFlag.getValue() != 0);
   }
 
   /** Stores a new or changed order. A completed one leaves the open orders. */
   public void saveOrder(Order order) {
     if (order.isForeign() && order.isDone()) {
-      store.deleteValue(Table.FOREIGN_ORDER, firm, order.bookOrderId);
+      store.deleteValue(Table.FOREIGN_ORDER, order.bookOrderId);
     } else if (order.isForeign()) {
-      store.putValue(Table.FOREIGN_ORDER, firm, order.bookOrderId, order);
+      store.putValue(Table.FOREIGN_ORDER, order.bookOrderId, order);
     } else if (order.isDone()) {
       removeOrder(order);
       retireId(order.clOrdId, order);
@@ -191,8 +190,25 @@ public final class OrderTable {
       }
     } else {
       indexOrder(order);
-      store.putValue(Table.OPEN_ORDER, firm, order.orderId, order);
+      store.putValue(Table.OPEN_ORDER, order.orderId, order);
     }
+  }
+
+  /** Makes {@code restingOrders} the foreign orders, except those that are open FIX orders. */
+  public void replaceForeignOrders(Collection<Order> restingOrders) {
+    Map<Long, Order> storedOrders = new HashMap<>();
+    store
+        .listValues(Table.FOREIGN_ORDER, Order.class)
+        .forEach(order -> storedOrders.put(order.bookOrderId, order));
+    for (Order order : restingOrders) {
+      Order stored = storedOrders.remove(order.bookOrderId);
+      Order own = findOpenOrder(order.bookOrderId);
+      if ((own == null || !own.isAccepted)
+          && (stored == null || stored.getLeavesQuantity() != order.getLeavesQuantity())) {
+        saveOrder(order);
+      }
+    }
+    storedOrders.keySet().forEach(id -> store.deleteValue(Table.FOREIGN_ORDER, id));
   }
 
   /** Forgets an order. Its ids may then change, before it is saved again. */
@@ -201,7 +217,7 @@ public final class OrderTable {
     upgradedOrderIds.remove(order.orderId);
     ordersByBookId.remove(order.bookOrderId, order);
     ordersByClOrdId.remove(order.clOrdId, order);
-    store.deleteValue(Table.OPEN_ORDER, firm, order.orderId);
+    store.deleteValue(Table.OPEN_ORDER, order.orderId);
   }
 
   /** Marks {@code clOrdId} as used, by a request for {@code order} or for none. */
@@ -225,24 +241,23 @@ public final class OrderTable {
     long ringIndex = index % RETAINED_ID_COUNT;
     if (index >= RETAINED_ID_COUNT) {
       markForgottenIds();
-      String oldestId = store.findValue(Table.HISTORY_RING, firm, ringIndex, String.class);
+      String oldestId = store.findValue(Table.HISTORY_RING, ringIndex, String.class);
       RetiredId oldest = oldestId == null ? null : findRetiredId(oldestId);
       if (oldestId != null && oldest != null && oldest.index == index - RETAINED_ID_COUNT) {
-        store.deleteValue(Table.HISTORY, firm, oldestId);
+        store.deleteValue(Table.HISTORY, oldestId);
       }
     }
-    store.putValue(Table.HISTORY_RING, firm, ringIndex, clOrdId);
+    store.putValue(Table.HISTORY_RING, ringIndex, clOrdId);
     if (order == null || order.isDone()) {
-      store.putValue(Table.HISTORY, firm, clOrdId, new RetiredId(index, order, 0, isRejected));
+      store.putValue(Table.HISTORY, clOrdId, new RetiredId(index, order, 0, isRejected));
     } else {
       order.hasAliases = true;
-      store.putValue(
-          Table.HISTORY, firm, clOrdId, new RetiredId(index, null, order.orderId, isRejected));
+      store.putValue(Table.HISTORY, clOrdId, new RetiredId(index, null, order.orderId, isRejected));
     }
   }
 
   private @Nullable RetiredId findRetiredId(String clOrdId) {
-    return store.findValue(Table.HISTORY, firm, clOrdId, RetiredId.class);
+    return store.findValue(Table.HISTORY, clOrdId, RetiredId.class);
   }
 
   private void indexOrder(Order order) {

@@ -4,7 +4,7 @@ import dev.novara.client.RequestType;
 import dev.novara.gateway.orders.Command.Kind;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
-import dev.novara.gateway.store.Store.Table;
+import dev.novara.gateway.store.Table;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class PendingRequests {
   /** A firm with this many requests that are not final gets BUSY for further orders. */
   public static final int MAX_COUNT = 4096;
-
-  /**
-   * Other programs continue at a firm's last applied id. The id of a request that a crash leaves
-   * unapplied must not be among their next ones, because the log does not name a request's sender.
-   */
-  private static final int MIN_ID_DISTANCE = 16;
 
   private final Store store;
   private final int firm;
@@ -46,10 +40,10 @@ public final class PendingRequests {
     this.firm = firm;
     this.orders = orders;
     this.requestSink = requestSink;
-    nextId = store.loadCounter(firm, "next_id", 0);
-    // Ids that continue at the time in microseconds exceed those of a later, lost store.
+    nextId = store.loadCounter("next_id", 0);
+    // Ids that continue at the time in microseconds exceed those of steps that a restore has lost.
     skipIds(utcClock.microTime());
-    store.listValues(Table.PENDING_REQUEST, firm, LaneRequest.class).forEach(this::indexRequest);
+    store.listValues(Table.PENDING_REQUEST, LaneRequest.class).forEach(this::indexRequest);
   }
 
   public Collection<LaneRequest> getRequests() {
@@ -58,6 +52,12 @@ public final class PendingRequests {
 
   @Nullable LaneRequest findRequest(String clOrdId) {
     return requestsByClOrdId.get(clOrdId);
+  }
+
+  /** Returns the request that {@code result} completes, or null. */
+  public @Nullable LaneRequest findRequest(FinalStep.Result result) {
+    LaneRequest request = requestsById.get(result.id());
+    return request != null && request.matches(result) ? request : null;
   }
 
   /** Returns whether {@code id} is the first of a replacement's two requests in store version 1. */
@@ -99,7 +99,7 @@ public final class PendingRequests {
 
   /** Returns the id of a new request, which is at least the time in microseconds. */
   long takeRequestId() {
-    skipIds(Math.max(getNextId() + MIN_ID_DISTANCE, utcClock.microTime()));
+    skipIds(utcClock.microTime());
     return takeId();
   }
 
@@ -128,13 +128,13 @@ public final class PendingRequests {
             price,
             quantity,
             null);
-    store.putValue(Table.PENDING_REQUEST, firm, request.id(), request);
+    store.putValue(Table.PENDING_REQUEST, request.id(), request);
     indexRequest(request);
     requestSink.accept(request);
   }
 
   public void removeRequest(LaneRequest request) {
-    store.deleteValue(Table.PENDING_REQUEST, firm, request.id());
+    store.deleteValue(Table.PENDING_REQUEST, request.id());
     requestsById.remove(request.id());
     requestsByClOrdId.remove(request.command().clOrdId());
     markPending(request, false);

@@ -6,7 +6,7 @@ import dev.novara.gateway.session.SessionStore;
 import dev.novara.gateway.session.Tags;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
-import dev.novara.gateway.store.Store.Table;
+import dev.novara.gateway.store.Table;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Queue;
@@ -17,7 +17,10 @@ import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
 
-/** One firm's notices of provisional results. Each is repeated once, as final or as revoked. */
+/**
+ * One firm's notices of provisional results. They are sent together with their final repetition,
+ * because every message waits for finality. Only an imported store has open ones.
+ */
 public final class ProvisionalNotices {
   private final Store store;
   private final int firm;
@@ -36,15 +39,14 @@ public final class ProvisionalNotices {
     this.firm = firm;
     this.reports = reports;
     this.reportSink = reportSink;
-    nextIndex = store.loadCounter(firm, "next_notice_index", 0);
-    // Indexes that continue at the time in microseconds exceed those of a later, lost store.
+    nextIndex = store.loadCounter("next_notice_index", 0);
+    // Indexes that continue at the time in microseconds exceed those that a restore has lost.
     nextIndex.setValue(Math.max(nextIndex.getValue(), HighResolutionClock.epochMicros()));
-    store.listValues(Table.PROVISIONAL_NOTICE, firm, Notice.class).forEach(this::addNotice);
+    store.listValues(Table.PROVISIONAL_NOTICE, Notice.class).forEach(this::addNotice);
   }
 
   /** Announces the first response to {@code request}, which concerns {@code order}. */
-  public void announceResponse(
-      ResultName name, Order order, LaneRequest request, boolean isRejected) {
+  public void announceResponse(Order order, LaneRequest request, boolean isRejected) {
     char execType =
         switch (request.command().kind()) {
           case NEW -> ExecType.NEW;
@@ -53,12 +55,11 @@ public final class ProvisionalNotices {
         };
     Message message = createMessage(order, isRejected ? ExecType.REJECTED : execType);
     message.setString(ClOrdID.FIELD, request.command().clOrdId());
-    openNotice(name, message);
+    sendNotices(message);
   }
 
-  public void announceEvent(ResultName name, Order order, Event event) {
-    openNotice(
-        name,
+  public void announceEvent(Order order, Event event) {
+    sendNotices(
         event.kind() == EventKind.CANCEL
             ? createMessage(order, ExecType.CANCELED)
             : reports.addFill(createMessage(order, ExecType.TRADE), order, event));
@@ -74,20 +75,17 @@ public final class ProvisionalNotices {
     if (notices.isEmpty()) {
       openNotices.remove(name);
     }
-    store.deleteValue(Table.PROVISIONAL_NOTICE, firm, notice.index);
+    store.deleteValue(Table.PROVISIONAL_NOTICE, notice.index);
     Message message = SessionStore.parseStoredReport(notice.message);
     message.setChar(Tags.FINALITY, isFinal ? 'F' : 'R');
     reportSink.accept(message);
     return true;
   }
 
-  public boolean hasOpenNotices() {
-    return !openNotices.isEmpty();
-  }
-
-  /** Revokes the oldest open notice, and returns false if there was none. */
-  public boolean revokeNextNotice() {
-    return !openNotices.isEmpty() && closeNextNotice(openNotices.firstEntry().getKey(), false);
+  public void revokeOpenNotices() {
+    while (!openNotices.isEmpty()) {
+      closeNextNotice(openNotices.firstEntry().getKey(), false);
+    }
   }
 
   private Message createMessage(Order order, char resultExecType) {
@@ -98,11 +96,12 @@ public final class ProvisionalNotices {
     return message;
   }
 
-  private void openNotice(ResultName name, Message message) {
-    var notice = new Notice(nextIndex.getAndIncrement(), name, message.toString());
-    store.putValue(Table.PROVISIONAL_NOTICE, firm, notice.index, notice);
-    addNotice(notice);
-    reportSink.accept(message);
+  private void sendNotices(Message notice) {
+    nextIndex.getAndIncrement();
+    var finalNotice = (Message) notice.clone();
+    finalNotice.setChar(Tags.FINALITY, 'F');
+    reportSink.accept(notice);
+    reportSink.accept(finalNotice);
   }
 
   private void addNotice(Notice notice) {

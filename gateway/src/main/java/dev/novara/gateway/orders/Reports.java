@@ -2,6 +2,7 @@ package dev.novara.gateway.orders;
 
 import dev.novara.client.EventKind;
 import dev.novara.client.RequestType;
+import dev.novara.protocol.ControlKind;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -19,6 +20,7 @@ public final class Reports {
   public static final String STATUS_EXEC_ID = "0";
 
   private static final String NO_ORDER_ID = "NONE";
+  private static final String TRADING_SESSION_ID = "1";
 
   private final Function<Order, Instrument> instrumentsByOrder;
   private final EpochMicroClock utcClock;
@@ -139,22 +141,45 @@ public final class Reports {
 
   /** Returns a rejection that, unlike the others, states no OrdStatus. */
   Message createUnknownIdReject(Command command, String text) {
-    var reject = new Message();
-    reject.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
-    reject.getHeader().setString(MsgType.FIELD, MsgType.BUSINESS_MESSAGE_REJECT);
-    reject.setString(
-        RefMsgType.FIELD,
+    String requestType =
         switch (command.kind()) {
           case CANCEL -> MsgType.ORDER_CANCEL_REQUEST;
           case REPLACE -> MsgType.ORDER_CANCEL_REPLACE_REQUEST;
           case MASS_CANCEL -> MsgType.ORDER_MASS_CANCEL_REQUEST;
           case STATUS -> MsgType.ORDER_STATUS_REQUEST;
           default -> MsgType.ORDER_SINGLE;
-        });
-    reject.setString(BusinessRejectRefID.FIELD, command.clOrdId());
+        };
+    Message reject = createBusinessReject(requestType, command.clOrdId(), text);
     reject.setInt(BusinessRejectReason.FIELD, BusinessRejectReason.UNKNOWN_ID);
+    return reject;
+  }
+
+  Message createBusinessReject(String requestType, String requestId, String text) {
+    Message reject = createEmptyMessage(MsgType.BUSINESS_MESSAGE_REJECT);
+    reject.setString(RefMsgType.FIELD, requestType);
+    reject.setString(BusinessRejectRefID.FIELD, requestId);
+    reject.setInt(BusinessRejectReason.FIELD, BusinessRejectReason.OTHER);
     reject.setString(Text.FIELD, text);
     return reject;
+  }
+
+  /** Returns the TradingSessionStatus of {@code control}, or null if it changes none. */
+  public static @Nullable Message createVenueStatus(@Nullable ControlKind control) {
+    int status =
+        switch (control) {
+          case HALT -> TradSesStatus.HALTED;
+          case RESUME -> TradSesStatus.OPEN;
+          case CLOSE -> TradSesStatus.CLOSED;
+          case null, default -> 0;
+        };
+    if (status == 0) {
+      return null;
+    }
+    Message message = createEmptyMessage(MsgType.TRADING_SESSION_STATUS);
+    message.setString(TradingSessionID.FIELD, TRADING_SESSION_ID);
+    message.setBoolean(UnsolicitedIndicator.FIELD, true);
+    message.setInt(TradSesStatus.FIELD, status);
+    return message;
   }
 
   Message createMassCancelReport(Command command, long requestId, int canceledCount, Stamp stamp) {
@@ -182,11 +207,16 @@ public final class Reports {
     return report;
   }
 
-  private static Message createMessage(
-      String messageType, String clOrdId, long orderId, Stamp stamp) {
+  private static Message createEmptyMessage(String messageType) {
     var message = new Message();
     message.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
     message.getHeader().setString(MsgType.FIELD, messageType);
+    return message;
+  }
+
+  private static Message createMessage(
+      String messageType, String clOrdId, long orderId, Stamp stamp) {
+    Message message = createEmptyMessage(messageType);
     if (!clOrdId.isEmpty()) {
       message.setString(ClOrdID.FIELD, clOrdId);
     }

@@ -31,19 +31,19 @@ public final class UpgradedOrders {
   private final Queue<Order> uncanceledOrders = new ArrayDeque<>();
   private final SequencedSet<Order> unflaggedOrders = new LinkedHashSet<>();
   private final Set<Long> flaggingOrderIds = new HashSet<>();
+  private boolean isResumed;
   private boolean isCanceling;
 
   public UpgradedOrders(
       Store store,
-      int firm,
       OrderTable orders,
       SessionStore sessionStore,
       BiConsumer<Command, Order> requestSink) {
     this.orders = orders;
     this.requestSink = requestSink;
-    closeFlag = store.loadCounter(firm, "has_seen_close", 0);
+    closeFlag = store.loadCounter("has_seen_close", 0);
     orders.getOpenOrders().stream().filter(Order::isUpgraded).forEach(uncanceledOrders::add);
-    Counter linkFlag = store.loadCounter(firm, "has_linked_earlier_ids", 0);
+    Counter linkFlag = store.loadCounter("has_linked_earlier_ids", 0);
     if (orders.hasUpgradedOrders() && linkFlag.getValue() == 0) {
       sessionStore.readReplacedReports().forEach(this::linkEarlierId);
       linkFlag.setValue(1);
@@ -52,9 +52,11 @@ public final class UpgradedOrders {
 
   /** Starts the cancels. Every close in the log is later than these orders. */
   public void handleClose() {
-    if (orders.hasUpgradedOrders() && !isCanceling) {
-      isCanceling = true;
+    if (orders.hasUpgradedOrders()) {
       closeFlag.setValue(1);
+    }
+    if (closeFlag.getValue() != 0 && isResumed && !isCanceling) {
+      isCanceling = true;
       for (int index = 0; index < CANCEL_WINDOW_SIZE; index++) {
         cancelNextOrder();
       }
@@ -63,6 +65,7 @@ public final class UpgradedOrders {
 
   /** Continues the cancels that an earlier process started, or else sets the missing flags. */
   public void resumeRequests() {
+    isResumed = true;
     if (closeFlag.getValue() != 0) {
       handleClose();
     }

@@ -20,7 +20,8 @@ public final class Dictionaries {
   private static final String RESOURCE_NAME = "/FIX44.xml";
   private static final Map<String, List<Integer>> USER_TAGS_BY_MESSAGE_TYPE =
       Map.of(
-          MsgType.LOGON, List.of(Tags.CANCEL_ON_DISCONNECT, Tags.PROVISIONAL_RESULTS),
+          MsgType.LOGON,
+              List.of(Tags.CANCEL_ON_DISCONNECT, Tags.PROVISIONAL_RESULTS, Tags.VENUE_STATUS),
           MsgType.ORDER_SINGLE, List.of(Tags.SELF_TRADE_PREVENTION),
           MsgType.ORDER_CANCEL_REPLACE_REQUEST, List.of(Tags.SELF_TRADE_PREVENTION));
 

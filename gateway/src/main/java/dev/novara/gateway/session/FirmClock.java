@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.novara.gateway.orders.Command;
+import dev.novara.gateway.orders.RequestOrigin;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import org.agrona.concurrent.EpochMicroClock;
@@ -14,6 +15,7 @@ import quickfix.field.MsgType;
 import quickfix.field.OrigSendingTime;
 import quickfix.field.PossDupFlag;
 import quickfix.field.SendingTime;
+import quickfix.field.TransactTime;
 
 /**
  * Tells the age of a firm's messages, whose times are by a clock that may differ by minutes, and
@@ -145,6 +147,20 @@ final class FirmClock {
   boolean mayPrecedeReset(Message message) throws FieldNotFound {
     return hasResetTime(message)
         && store.requestTimeMillisAtReset.getValue() / 1000 >= getFirstTimeMillis(message) / 1000;
+  }
+
+  /** Returns what the TransactTime of {@code request} shows. */
+  RequestOrigin findOrigin(Message request) throws FieldNotFound {
+    if (!request.isSetField(TransactTime.FIELD)) {
+      return RequestOrigin.MAYBE_AFTER_RESET;
+    }
+    long millis =
+        request.getUtcTimeStamp(TransactTime.FIELD).toInstant(ZoneOffset.UTC).toEpochMilli();
+    // It may have been truncated to whole seconds.
+    long latestMillis = millis % 1000 == 0 ? millis + 999 : millis;
+    return latestMillis < store.resetTimeMillis.getValue()
+        ? RequestOrigin.CREATED_BEFORE_RESET
+        : RequestOrigin.MAYBE_AFTER_RESET;
   }
 
   private boolean hasResetTime(Message message) throws FieldNotFound {

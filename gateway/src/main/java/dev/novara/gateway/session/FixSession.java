@@ -3,6 +3,8 @@ package dev.novara.gateway.session;
 import dev.novara.gateway.orders.Command;
 import dev.novara.gateway.orders.CommandParser;
 import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.orders.MassStatusRequest;
+import dev.novara.gateway.orders.RequestOrigin;
 import dev.novara.gateway.session.TestRequests.TestRequest;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,6 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.*;
-import quickfix.field.RefMsgType;
 
 /**
  * One firm's QuickFIX/J session, driven by the session thread alone. It bounds the work, the memory
@@ -100,9 +102,10 @@ public final class FixSession {
      * Executes or answers {@code command}.
      *
      * @param age the time since the firm first sent {@code command}
-     * @param precedesReset whether its OrigSendingTime precedes the last sequence reset
      */
-    void onCommand(Command command, Duration age, boolean precedesReset);
+    void onCommand(Command command, Duration age, RequestOrigin origin);
+
+    void onMassStatusRequest(MassStatusRequest request);
 
     /** A request with {@code clOrdId} got a session-level Reject. */
     void onInvalidRequest(String clOrdId);
@@ -150,15 +153,11 @@ public final class FixSession {
   /** The TestRequest for which orders wait, until the next answer to one is processed. */
   private @Nullable TestRequest clockRequest;
 
-  private @Nullable PeerCheck peerCheck;
   private int unreadRequestCount;
 
   // How many more received messages, and stored ones to send, the current transaction may take.
   private int receiveBudget = MESSAGES_PER_COMMIT;
   private int sendBudget = MESSAGES_PER_COMMIT;
-
-  /** The answer to a TestRequest from {@code startNanos} or later runs {@code confirmation}. */
-  private record PeerCheck(long startNanos, Runnable confirmation) {}
 
   private interface SessionCall {
     void run() throws Exception;
@@ -212,7 +211,6 @@ public final class FixSession {
     connection = newConnection;
     endOfInputReason = null;
     input.clear();
-    peerCheck = null;
     clearRecoveryState();
     log.resetErrorCount();
     session.setResponder(newConnection);
@@ -268,12 +266,17 @@ public final class FixSession {
     return count;
   }
 
-  /** Sends {@code report} after all earlier ones, as soon as the firm can take it. */
-  public void sendReport(Message report) {
-    if (canSend()
+  /** Returns whether a report would now be sent, and not queued. */
+  public boolean canSendAtOnce() {
+    return canSend()
         && !resender.isActive()
         && !store.hasUnsentReports()
-        && !store.isMarkingPossibleResends()) {
+        && !store.isMarkingPossibleResends();
+  }
+
+  /** Sends {@code report} after all earlier ones, as soon as the firm can take it. */
+  public void sendReport(Message report) {
+    if (canSendAtOnce()) {
       store.addSentReport(report);
       session.send(report);
     } else {
@@ -311,23 +314,12 @@ public final class FixSession {
           if (input.isEmpty() && gapBuffer.claimRepeatedResendRequest()) {
             sendResendRequest();
           }
-          if (firmClock.claimMeasurement()
-              || timer.isTestRequestDue()
-              || isConfirmationDue()
-              || (peerCheck != null && testRequests.isEmpty())) {
+          if (firmClock.claimMeasurement() || timer.isTestRequestDue() || isConfirmationDue()) {
             sendTestRequest();
           } else if (timer.isHeartbeatDue()) {
             session.generateHeartbeat();
           }
         });
-  }
-
-  /** Runs {@code confirmation} once the firm has answered a TestRequest that follows this call. */
-  public void checkPeer(Runnable confirmation) {
-    peerCheck = new PeerCheck(clock.nanoTime(), confirmation);
-    if (session.isLoggedOn() && heldLogon == null) {
-      sendTestRequest();
-    }
   }
 
   /** Sends a Logout if the firm is logged on, and refuses further logons. */
@@ -339,11 +331,9 @@ public final class FixSession {
     checkTimers();
   }
 
-  /** Sends a Logout, and disconnects at once. The firm may log on again. */
-  public void endSession(String reason) {
-    if (session.hasResponder()) {
-      callSession(() -> refuseSession(reason));
-    }
+  /** Removes it from the global registry of QuickFIX/J. */
+  public void close() {
+    CloseHelper.close(session);
   }
 
   private boolean isConfirmationDue() {
@@ -737,6 +727,12 @@ public final class FixSession {
             "the firm rejected a message of type " + message.getString(RefMsgType.FIELD));
         return;
       }
+      unreadRequestCount += store.hasUnsentReports() ? 1 : 0;
+      if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.ORDER_MASS_STATUS_REQUEST)) {
+        MassStatusRequest request = MassStatusRequest.parse(message, instrument);
+        callbacks.add(() -> listener.onMassStatusRequest(request));
+        return;
+      }
       Duration age = firmClock.getAge(message);
       boolean precedesReset =
           firmClock.precedesReset(message, gapBuffer.isExpectedMessageMissing());
@@ -749,8 +745,9 @@ public final class FixSession {
           precedesReset || isAmbiguous || isSet(message.getHeader(), PossResend.FIELD);
       Command command =
           CommandParser.parse(message, instrument, isPossibleResend, FirmClock.isStale(age));
-      unreadRequestCount += store.hasUnsentReports() ? 1 : 0;
-      callbacks.add(() -> listener.onCommand(command, age, precedesReset));
+      RequestOrigin origin =
+          precedesReset ? RequestOrigin.SENT_BEFORE_RESET : firmClock.findOrigin(message);
+      callbacks.add(() -> listener.onCommand(command, age, origin));
     }
 
     @Override
@@ -767,10 +764,6 @@ public final class FixSession {
           store.confirmReports(request.reportEndIndex());
           firmClock.measureOffset(message, request.sendNanos());
           clockRequest = null;
-          if (peerCheck != null && request.sendNanos() - peerCheck.startNanos >= 0) {
-            callbacks.add(peerCheck.confirmation);
-            peerCheck = null;
-          }
         }
       } else if (type.equals(MsgType.RESEND_REQUEST)) {
         if (!tryStartResend(message)) {

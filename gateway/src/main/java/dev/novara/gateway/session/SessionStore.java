@@ -3,7 +3,7 @@ package dev.novara.gateway.session;
 import dev.novara.gateway.orders.Reports;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
-import dev.novara.gateway.store.Store.Table;
+import dev.novara.gateway.store.Table;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
@@ -18,6 +18,7 @@ import quickfix.field.ExecID;
 import quickfix.field.ExecType;
 import quickfix.field.MsgType;
 import quickfix.field.PossResend;
+import quickfix.field.TradSesStatus;
 
 /**
  * A session's sequence numbers, its latest sent messages, and the queue of its reports. A report
@@ -44,7 +45,7 @@ public final class SessionStore implements MessageStore {
   final Counter requestTimeMillisAtReset;
 
   private final Store store;
-  private final int firm;
+
   private final Counter nextSenderNumber;
   private final Counter nextTargetNumber;
 
@@ -65,26 +66,23 @@ public final class SessionStore implements MessageStore {
   /** The unsent reports before this index may have been sent already. */
   private final Counter possibleResendEndIndex;
 
-  public SessionStore(Store store, int firm) {
+  public SessionStore(Store store) {
     this.store = store;
-    this.firm = firm;
-    resetTimeMillis = store.loadCounter(firm, "reset_time_millis", 0);
-    requestTimeMillis = store.loadCounter(firm, "request_time_millis", 0);
-    requestTimeMillisAtReset = store.loadCounter(firm, "request_time_millis_at_reset", 0);
-    nextSenderNumber = store.loadCounter(firm, "next_sender_number", 1);
-    nextTargetNumber = store.loadCounter(firm, "next_target_number", 1);
-    firstUnsentIndex = store.loadCounter(firm, "first_unsent_index", 0);
-    endUnsentIndex = store.loadCounter(firm, "end_unsent_index", 0);
-    firstStoredIndex = store.loadCounter(firm, "first_stored_index", firstUnsentIndex.getValue());
-    firstUpgradedNumber =
-        store.loadCounter(firm, "first_upgraded_number", nextSenderNumber.getValue());
-    oldEndIndex = store.loadCounter(firm, "old_end_index", firstStoredIndex.getValue()).getValue();
-    oldEndNumber =
-        store.loadCounter(firm, "old_end_number", firstUpgradedNumber.getValue()).getValue();
+
+    resetTimeMillis = store.loadCounter("reset_time_millis", 0);
+    requestTimeMillis = store.loadCounter("request_time_millis", 0);
+    requestTimeMillisAtReset = store.loadCounter("request_time_millis_at_reset", 0);
+    nextSenderNumber = store.loadCounter("next_sender_number", 1);
+    nextTargetNumber = store.loadCounter("next_target_number", 1);
+    firstUnsentIndex = store.loadCounter("first_unsent_index", 0);
+    endUnsentIndex = store.loadCounter("end_unsent_index", 0);
+    firstStoredIndex = store.loadCounter("first_stored_index", firstUnsentIndex.getValue());
+    firstUpgradedNumber = store.loadCounter("first_upgraded_number", nextSenderNumber.getValue());
+    oldEndIndex = store.loadCounter("old_end_index", firstStoredIndex.getValue()).getValue();
+    oldEndNumber = store.loadCounter("old_end_number", firstUpgradedNumber.getValue()).getValue();
     long oldCount = Math.min(oldEndNumber - 1, OLD_RETAINED_MESSAGE_COUNT);
-    firstUnconfirmedIndex =
-        store.loadCounter(firm, "first_unconfirmed_index", oldEndIndex - oldCount);
-    possibleResendEndIndex = store.loadCounter(firm, "possible_resend_end_index", 0);
+    firstUnconfirmedIndex = store.loadCounter("first_unconfirmed_index", oldEndIndex - oldCount);
+    possibleResendEndIndex = store.loadCounter("possible_resend_end_index", 0);
   }
 
   /** Marks the unsent reports, and all until {@link #endPossibleResends}, with PossResend. */
@@ -108,12 +106,12 @@ public final class SessionStore implements MessageStore {
 
   /** Queues a report. It has no sequence number yet, so a sequence reset keeps it. */
   void addUnsentReport(Message report) {
-    store.putValue(Table.UNSENT_MESSAGE, firm, endUnsentIndex.getAndIncrement(), report.toString());
+    store.putValue(Table.UNSENT_MESSAGE, endUnsentIndex.getAndIncrement(), report.toString());
     // These deletions outpace the additions, and need no transaction of their own.
     for (int count = 0;
         count < 2 && firstStoredIndex.getValue() < firstUnconfirmedIndex.getValue();
         count++) {
-      store.deleteValue(Table.UNSENT_MESSAGE, firm, firstStoredIndex.getAndIncrement());
+      store.deleteValue(Table.UNSENT_MESSAGE, firstStoredIndex.getAndIncrement());
     }
   }
 
@@ -131,13 +129,13 @@ public final class SessionStore implements MessageStore {
     if (index < oldEndIndex) {
       return findOldReport(oldEndNumber - (oldEndIndex - index));
     }
-    String text = store.findValue(Table.UNSENT_MESSAGE, firm, index, String.class);
+    String text = store.findValue(Table.UNSENT_MESSAGE, index, String.class);
     if (text == null) {
       return null;
     }
     Message report = parseStoredReport(text);
     if (!isRepeatable(report)) {
-      store.deleteValue(Table.UNSENT_MESSAGE, firm, index);
+      store.deleteValue(Table.UNSENT_MESSAGE, index);
     }
     if (index < possibleResendEndIndex.getValue()) {
       report.getHeader().setBoolean(PossResend.FIELD, true);
@@ -164,7 +162,7 @@ public final class SessionStore implements MessageStore {
   /** Returns the stored reports with ExecType Replaced. Call it before any message is added. */
   public List<Message> readReplacedReports() {
     return Stream.of(Table.SENT_MESSAGE, Table.UNSENT_MESSAGE)
-        .flatMap(table -> store.listValues(table, firm, String.class).stream())
+        .flatMap(table -> store.listValues(table, String.class).stream())
         .filter(text -> text.contains(REPLACED_FIELD))
         .map(SessionStore::parseStoredReport)
         .toList();
@@ -186,9 +184,9 @@ public final class SessionStore implements MessageStore {
   @Override
   public boolean set(int sequenceNumber, String message) {
     if (isResendable(message)) {
-      store.putValue(Table.RETAINED_MESSAGE, firm, getRingIndex(sequenceNumber), message);
+      store.putValue(Table.RETAINED_MESSAGE, getRingIndex(sequenceNumber), message);
     } else {
-      store.deleteValue(Table.RETAINED_MESSAGE, firm, getRingIndex(sequenceNumber));
+      store.deleteValue(Table.RETAINED_MESSAGE, getRingIndex(sequenceNumber));
     }
     return true;
   }
@@ -198,8 +196,7 @@ public final class SessionStore implements MessageStore {
     String text =
         sequenceNumber < firstUpgradedNumber.getValue()
             ? findOldMessage(sequenceNumber)
-            : store.findValue(
-                Table.RETAINED_MESSAGE, firm, getRingIndex(sequenceNumber), String.class);
+            : store.findValue(Table.RETAINED_MESSAGE, getRingIndex(sequenceNumber), String.class);
     return text != null && isResendable(text) ? parseStoredReport(text) : null;
   }
 
@@ -262,7 +259,7 @@ public final class SessionStore implements MessageStore {
 
   private @Nullable String findOldMessage(long sequenceNumber) {
     return store.findValue(
-        Table.SENT_MESSAGE, firm, sequenceNumber % OLD_RETAINED_MESSAGE_COUNT, String.class);
+        Table.SENT_MESSAGE, sequenceNumber % OLD_RETAINED_MESSAGE_COUNT, String.class);
   }
 
   /** Returns the old ring's message with PossResend, or null unless it is a repeatable report. */
@@ -280,7 +277,8 @@ public final class SessionStore implements MessageStore {
    * A status has no ExecID of its own, so a firm could take its repetition for the latest state.
    */
   private static boolean isRepeatable(Message report) {
-    return !report.getOptionalString(ExecID.FIELD).orElse("").equals(Reports.STATUS_EXEC_ID);
+    return !report.getOptionalString(ExecID.FIELD).orElse("").equals(Reports.STATUS_EXEC_ID)
+        && !report.isSetField(TradSesStatus.FIELD);
   }
 
   /** A reject repeats the firm's routing fields, whatever their length. */

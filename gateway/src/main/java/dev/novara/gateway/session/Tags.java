@@ -19,5 +19,8 @@ public final class Tags {
   /** In a notice: the ExecType of the result. */
   public static final int RESULT_EXEC_TYPE = 7005;
 
+  /** In a Logon, Y or N. */
+  public static final int VENUE_STATUS = 7006;
+
   private Tags() {}
 }

@@ -35,10 +35,6 @@ final class TestRequests {
     return null;
   }
 
-  boolean isEmpty() {
-    return openRequests.isEmpty();
-  }
-
   /** Call it when the firm turns out to lack an earlier message. */
   void clear() {
     openRequests.clear();

@@ -1,4 +1,4 @@
-/** The gateway's durable store. */
+/** One firm's FIX state, and the format of its changes in the log. */
 @NullMarked
 package dev.novara.gateway.store;
 

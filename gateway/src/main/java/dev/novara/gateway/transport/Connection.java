@@ -12,11 +12,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLSocket;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import quickfix.Responder;
 
 /**
- * The output side of a firm's TLS connection. What a session sends is staged until the store has
- * committed it, and is then written by the connection's own thread.
+ * The output side of a firm's TLS connection. What a session sends is staged until its commit is
+ * final, and is then written by the connection's own thread.
  */
 public final class Connection implements Responder {
   /** How many received messages can await the session thread. It bounds one firm's share. */
@@ -68,6 +69,25 @@ public final class Connection implements Responder {
     return isDisconnected;
   }
 
+  public boolean isOpen() {
+    return !isDisconnected && !isAborted();
+  }
+
+  /** Ends the connection at once, without the output that is not released. */
+  public void discardOutput() {
+    abort();
+    disconnect();
+    stagedOutput.setLength(0);
+    prepareFlush().run();
+  }
+
+  /** Removes the next released output, for a caller that replaces the writing thread. */
+  public byte @Nullable [] pollOutput() {
+    byte[] bytes = outputQueue.poll();
+    backlogBytes.addAndGet(bytes == null ? 0 : -bytes.length);
+    return bytes;
+  }
+
   public boolean isAborted() {
     return tcpSocket.isClosed();
   }
@@ -103,7 +123,7 @@ public final class Connection implements Responder {
     byte[] bytes = removeStagedOutput();
     processedInputCount = 0;
     return () -> {
-      isInputRefused = isLast;
+      isInputRefused |= isLast;
       inputPermits.release(permitCount);
       if (bytes.length > 0) {
         outputQueue.add(bytes);

@@ -1,6 +1,7 @@
 package dev.novara.gateway.transport;
 
-import dev.novara.gateway.SessionAgent;
+import dev.novara.gateway.owner.SessionAgent;
+import dev.novara.protocol.Limits;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,8 @@ import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -29,14 +32,12 @@ public final class FixAcceptor implements AutoCloseable {
 
   private static final long DISCARD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** It replaces the logon timeout once the firm has authenticated, and the gateway works. */
-  private static final Duration LANE_TIMEOUT = Duration.ofSeconds(30);
-
   private static final Duration LOGOUT_TIMEOUT = Duration.ofSeconds(3);
 
   private final SSLContext tlsContext;
   private final Passwords passwords;
-  private final SessionAgent sessions;
+  private final Map<Integer, SessionAgent> agentsByLane;
+  private final int laneCount;
   private final LogonListener listener;
   private final Map<Connection, Logon> logons = new ConcurrentHashMap<>();
 
@@ -44,11 +45,17 @@ public final class FixAcceptor implements AutoCloseable {
       InetSocketAddress address,
       SSLContext tlsContext,
       Passwords passwords,
-      SessionAgent sessions) {
+      Map<Integer, SessionAgent> agentsByLane,
+      int laneCount) {
     this.tlsContext = tlsContext;
     this.passwords = passwords;
-    this.sessions = sessions;
+    this.agentsByLane = agentsByLane;
+    this.laneCount = laneCount;
     listener = new LogonListener(address);
+  }
+
+  /** Until this call, connections wait in the port's backlog. */
+  public void start() {
     listener.start("fix-acceptor", this::serveSocket, this::checkPasswords);
   }
 
@@ -60,7 +67,7 @@ public final class FixAcceptor implements AutoCloseable {
   @Override
   public void close() {
     listener.close();
-    sessions.postShutdown();
+    Set.copyOf(agentsByLane.values()).forEach(SessionAgent::postShutdown);
     long deadlineNanos = System.nanoTime() + LOGOUT_TIMEOUT.toNanos();
     while (!logons.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
@@ -80,7 +87,9 @@ public final class FixAcceptor implements AutoCloseable {
   private void checkPassword(Logon logon) throws ProtocolException {
     String failure = "firm " + logon.firm() + " is not served here, or its Password(554) is wrong";
     try {
-      if (sessions.isServed(logon.firm()) && passwords.isValid(logon.firm(), logon.password())) {
+      if (logon.firm() < Limits.MAX_FIRMS
+          && agentsByLane.containsKey(logon.firm() % laneCount)
+          && passwords.isValid(logon.firm(), logon.password())) {
         return;
       }
     } catch (IOException exception) {
@@ -99,8 +108,7 @@ public final class FixAcceptor implements AutoCloseable {
     logons.put(connection, logon);
   }
 
-  private void serveSocket(SocketChannel channel, Future<?> logonTimeout)
-      throws IOException, InterruptedException {
+  private void serveSocket(SocketChannel channel, Future<?> logonTimeout) throws IOException {
     try (Socket socket = channel.socket()) {
       socket.setTcpNoDelay(true);
       var tlsSocket = (SSLSocket) tlsContext.getSocketFactory().createSocket(socket, null, true);
@@ -112,10 +120,6 @@ public final class FixAcceptor implements AutoCloseable {
       Logon logon = Logon.parse(message, System.nanoTime());
       checkPassword(logon);
       logonTimeout.cancel(false);
-      var unused = listener.scheduleClose(channel, LANE_TIMEOUT);
-      if (!sessions.waitForLane(logon.firm(), LANE_TIMEOUT)) {
-        throw new ProtocolException("the lane of firm " + logon.firm() + " is not available");
-      }
       var connection = new Connection(socket, tlsSocket);
       addConnection(connection, logon);
       listener.keepOpen(channel);
@@ -124,8 +128,9 @@ public final class FixAcceptor implements AutoCloseable {
   }
 
   private void serveSession(Connection connection, Logon logon, InputStream input) {
+    SessionAgent sessions = Objects.requireNonNull(agentsByLane.get(logon.firm() % laneCount));
     String reason = "the reading thread failed";
-    Thread.startVirtualThread(connection::runWriter);
+    Thread writer = Thread.startVirtualThread(connection::runWriter);
     try {
       sessions.postConnect(connection, logon);
       for (boolean hasWarned = false; ; ) {
@@ -146,6 +151,8 @@ public final class FixAcceptor implements AutoCloseable {
     } catch (IOException exception) {
       reason = String.valueOf(exception.getMessage());
     } finally {
+      // The socket is closed next, and an owner that ends may never release the last output.
+      writer.interrupt();
       logons.remove(connection);
       sessions.postEndOfInput(logon.firm(), connection, reason);
     }

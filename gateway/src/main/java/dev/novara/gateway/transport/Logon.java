@@ -17,7 +17,8 @@ public record Logon(
     int firm,
     String password,
     boolean cancelsOnDisconnect,
-    boolean hasProvisionalResults) {
+    boolean hasProvisionalResults,
+    boolean hasVenueStatus) {
   public static final String VENUE_COMP_ID = "NOVARA";
   public static final String FIRM_COMP_ID_PREFIX = "FIRM";
 
@@ -43,7 +44,8 @@ public record Logon(
         Integer.parseInt(senderId.substring(FIRM_COMP_ID_PREFIX.length())),
         password,
         parseOption(message, Tags.CANCEL_ON_DISCONNECT),
-        parseOption(message, Tags.PROVISIONAL_RESULTS));
+        parseOption(message, Tags.PROVISIONAL_RESULTS),
+        parseOption(message, Tags.VENUE_STATUS));
   }
 
   private static boolean parseOption(Message message, int tag) throws ProtocolException {

@@ -10,14 +10,20 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import javax.net.ssl.SSLContext;
 
-/** The certificate and the passwords that are valid at every gateway: those of gateway 0. */
+/**
+ * The certificate and the passwords that are valid at every gateway: those of gateway 0. A gateway
+ * that has its own, as each had up to release 0.5.0, keeps them.
+ */
 public record SharedFiles(SSLContext tlsContext, Passwords passwords) {
   /** Only the host of gateway 0 creates missing files, so that no two hosts have different ones. */
   public static SharedFiles load(ClusterConfig config, int gatewayIndex) throws IOException {
-    ClusterConfig.Gateway first = config.gateways().getFirst();
+    ClusterConfig.Gateway own = config.gateways().get(gatewayIndex);
+    boolean hasOwnFiles =
+        gatewayIndex > 0 && Files.isDirectory(own.directory().resolve("passwords"));
+    ClusterConfig.Gateway first = hasOwnFiles ? own : config.gateways().getFirst();
     Path directory = first.directory();
     var passwords = new Passwords(directory.resolve("passwords"));
-    if (!config.gateways().get(gatewayIndex).host().equals(first.host())) {
+    if (!own.host().equals(first.host())) {
       if (Files.notExists(directory.resolve("tls.crt"))) {
         throw new NovaraException(
             "copy tls.crt, tls.key and passwords from %s on %s, where gateway 0 creates them"

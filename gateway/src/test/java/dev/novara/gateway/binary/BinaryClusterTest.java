@@ -51,7 +51,7 @@ final class BinaryClusterTest {
   static void startCluster() {
     var options =
         new LocalClusterOptions(new VenueSettings(3, 30, 100_000), CpuLayout.createSleeping())
-            .setNetworkLanes(List.of(1, 2), 2)
+            .setGatewayLanes(List.of(1, 2), 2)
             .setIngressThreads(2, List.of());
     venue = new GatewayCluster(LocalCluster.start(options));
   }

@@ -26,7 +26,7 @@ class NetworkLaneSetupTest {
             "--lanes=2",
             "--firms=2",
             "--book-capacity=100",
-            "--network-lanes=1",
+            "--gateway-lanes=1",
             "-c",
             file)
         .assertSuccess();
@@ -40,7 +40,7 @@ class NetworkLaneSetupTest {
     try (var _ = LocalCluster.start(file, directory)) {
       Path laneDirectory = ClusterFile.read(file).sequencers().getFirst().laneDirectory();
       assertThatThrownBy(() -> LaneClient.open(laneDirectory, 1, _ -> {}, new LaneClientOptions()))
-          .hasMessageContaining("lane 1 is one of the network_lanes");
+          .hasMessageContaining("lane 1 belongs to a gateway");
       runNovara("lane", "grant", "--lane=1", "--user=nobody", "--firms=1", "-c", file)
           .assertUserError("belongs to a gateway");
       await()

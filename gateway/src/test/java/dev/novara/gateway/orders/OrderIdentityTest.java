@@ -9,12 +9,10 @@ import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import dev.novara.gateway.FixMessages;
 import dev.novara.gateway.InProcessFirm;
-import dev.novara.protocol.ExpectedToFail;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,10 +83,7 @@ final class OrderIdentityTest {
 
   @Test
   void aResentOrderThatMayBeForgottenIsNotExecuted() throws Exception {
-    subject
-        .store
-        .loadCounter(InProcessFirm.NUMBER, "retired_id_count", 0)
-        .setValue(OrderTable.RETAINED_ID_COUNT - 1);
+    subject.store.loadCounter("retired_id_count", 0).setValue(OrderTable.RETAINED_ID_COUNT - 1);
     subject.close();
     subject = new InProcessFirm(directory, INSTRUMENT);
     subject.fillOrder(enterOrder("a"), Side.BUY, 10, "39=2");
@@ -98,16 +93,6 @@ final class OrderIdentityTest {
     resendOrder("a", "150=I 39=2");
     resendOrder("unknown", "35=j 379=unknown 58=forgotten_cl_ord_id");
     assertThat(subject.requests).isEmpty();
-  }
-
-  @Test
-  void aResentOrderIsNotExecutedAfterTheLossOfAStore() throws Exception {
-    enterOrder("a");
-    subject.close();
-    IoUtil.delete(directory.resolve("store").toFile(), false);
-    new InProcessFirm(directory, INSTRUMENT).close();
-    subject = new InProcessFirm(directory, INSTRUMENT);
-    resendOrder("a", "35=j 58=forgotten_cl_ord_id");
   }
 
   @Test
@@ -194,7 +179,9 @@ final class OrderIdentityTest {
   private void resendOrder(String clOrdId, String... expectedReports) throws Exception {
     Message message = FixMessages.createMessage("35=D 54=1 44=90 38=10 11=" + clOrdId);
     subject.firm.onCommand(
-        CommandParser.parse(message, INSTRUMENT, true, false), Duration.ZERO, false);
+        CommandParser.parse(message, INSTRUMENT, true, false),
+        Duration.ZERO,
+        RequestOrigin.CREATED_BEFORE_RESET);
     subject.expectReports(expectedReports);
   }
 
@@ -219,18 +206,6 @@ final class OrderIdentityTest {
     subject.exchange("35=D 11=b 54=1 44=90 38=10");
     LaneRequest request = subject.requests.removeFirst();
     assertThat(request.id()).isGreaterThan(lastAppliedId + 15);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the log does not record which program sent a request",
-      failure = "step is the gateway's own")
-  void anEqualOrderUnderTheSameIdIsAnotherPrograms() throws Exception {
-    subject.exchange("35=D 11=a 54=1 44=90 38=10");
-    LaneRequest request = subject.requests.removeFirst();
-    assertThat(request.matches(createResult(request, request.type(), request.getFlags(), 10, 0)))
-        .as("step is the gateway's own")
-        .isFalse();
   }
 
   @ParameterizedTest

@@ -39,8 +39,8 @@ final class FixSessionTest {
   }
 
   @BeforeAll
-  static void startGateway(GatewayCluster venue, @TempDir Path directory) throws Exception {
-    gateway = new InProcessGateway(venue, directory);
+  static void startGateway(@TempDir Path directory) throws Exception {
+    gateway = new InProcessGateway(directory);
   }
 
   @AfterAll
@@ -67,7 +67,7 @@ final class FixSessionTest {
     client.assertDisconnected();
     reconnect(" 34=1 141=Y", "35=A 34=1", "150=0 97=Y", "150=4 97=Y");
     client.exchangeRaw(ORDER + " 11=a 34=2 43=Y 122=" + firstTime, "150=I 39=4");
-    client.exchangeRaw(ORDER + " 11=a 34=3 97=Y", "150=I 39=4");
+    client.exchangeRaw(ORDER + " 11=a 34=3 97=Y 60=" + formatTime(-30), "150=I 39=4");
     client.exchangeRaw(ORDER + " 11=a 34=4", "150=0", "150=4");
   }
 

@@ -108,7 +108,7 @@ public final class LaneDirectory implements AutoCloseable {
       Path markerPath = getDetachedMarkerPath(directory, laneIndex, seat);
       if (markerPath.toFile().length() == NETWORK_MARKER.length()) {
         throw new NovaraException(
-            "lane %d is one of the network_lanes, so its firms must connect to a gateway"
+            "lane %d belongs to a gateway, so its firms must connect over FIX or the binary protocol"
                 .formatted(laneIndex));
       }
       if (Files.exists(markerPath)) {

@@ -115,6 +115,18 @@ public final class KeyDirectory {
     return added;
   }
 
+  /**
+   * Returns whether a gateway has never had a key, as up to release 0.5.0. Only a member list
+   * removes one.
+   */
+  public boolean lacksGatewayKeys(int gatewayCount) {
+    return gatewayCount > 0
+        && readMembers().getVersion() == 0
+        && getPublicKeys(readMembers())
+            .listAgreementKeys(Principal.ofGateway(gatewayCount - 1))
+            .isEmpty();
+  }
+
   /** Refuses a public file from before the cluster file had {@code gatewayCount} gateways. */
   public void checkHasGatewayKeys(int gatewayCount) {
     if (getPublicKeys(readMembers())

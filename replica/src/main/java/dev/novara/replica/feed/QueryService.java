@@ -190,7 +190,9 @@ final class QueryService implements Agent, AutoCloseable {
         yield applier.getQueries().submitQuery(query);
       }
       case FeedRequest.LANE_OWNERS -> {
-        refuseUnless(access.administersLanes() || access.isAnyLane(), FeedError.FORBIDDEN);
+        refuseUnless(
+            access.administersLanes() || access.isAnyLane() || access.canReadGatewayRecords(),
+            FeedError.FORBIDDEN);
         var query =
             new Query(
                 finalStep, () -> ControlStateReader.encodeLaneOwners(applier.getBook(), access));

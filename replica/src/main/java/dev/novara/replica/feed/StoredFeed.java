@@ -10,6 +10,7 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.ChainCursor;
+import dev.novara.protocol.block.GatewayRecords;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Derives the operator's feed records from a replica's files, without the replica. */
@@ -35,6 +37,14 @@ public final class StoredFeed implements AutoCloseable {
   private final RecordWriter writer = new RecordWriter(ring);
   private final BlockDecoder decoder = new BlockDecoder();
   private final ChainCursor cursor = new ChainCursor();
+  private final GatewayRecords records = new GatewayRecords();
+  private GatewayRecordListener recordListener = (_, _, _, _, _, _) -> {};
+
+  /** As {@code FeedListener.onGatewayRecord}. */
+  public interface GatewayRecordListener {
+    void onGatewayRecord(
+        long step, long timeMicros, int firm, DirectBuffer buffer, int offset, int length);
+  }
 
   public StoredFeed(StoredLog log) {
     this(log, true, _ -> {});
@@ -82,6 +92,16 @@ public final class StoredFeed implements AutoCloseable {
           "the readable blocks end at step %d, before step %d"
               .formatted(cursor.getLastStep(), lastStep));
     }
+  }
+
+  /** Makes {@link #readRecords} pass the gateway records of its range to {@code listener}. */
+  public void setGatewayRecordListener(GatewayRecordListener listener) {
+    recordListener = listener;
+  }
+
+  /** Returns a step that precedes the firm's gateway records among the steps read so far, or 0. */
+  public long getFirstRecordStep(int firm) {
+    return book.getControls().getFirstRecordStep(book.getControls().getLane(firm));
   }
 
   @Override
@@ -148,6 +168,15 @@ public final class StoredFeed implements AutoCloseable {
       cursor.advanceTo(block);
       StepBatch steps = decoder.decodeTimedSteps(block);
       writer.beginBlock(block, steps);
+      for (records.wrap(block); block.getFirstStep() >= firstStep && records.tryAdvance(); ) {
+        recordListener.onGatewayRecord(
+            block.getFirstStep(),
+            steps.getTimeMicros(0),
+            records.getFirm(),
+            records.getBuffer(),
+            records.getOffset(),
+            records.getLength());
+      }
       if (!hasResults) {
         for (int index = 0; index < steps.getCount(); index++) {
           addStep(index, 0, 0, 0);

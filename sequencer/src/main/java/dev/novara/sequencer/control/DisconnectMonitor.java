@@ -162,7 +162,7 @@ final class DisconnectMonitor {
     }
   }
 
-  void setNetworkLanes(long laneMask) {
+  void setGatewayLanes(long laneMask) {
     networkLanes = laneMask;
   }
 

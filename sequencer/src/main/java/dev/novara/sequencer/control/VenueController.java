@@ -64,7 +64,7 @@ public final class VenueController implements ControlHandler {
 
   /** Serves the binds of the ingress threads. Call it before the first poll. */
   public void setIngress(IngressExchange exchange, BooleanSupplier hasQuorum) {
-    disconnectMonitor.setNetworkLanes(exchange.getLaneMask());
+    disconnectMonitor.setGatewayLanes(exchange.getLaneMask());
     fenceSubmitter = new FenceSubmitter(exchange, hasQuorum, submitter, disconnectMonitor);
   }
 

@@ -1,0 +1,152 @@
+package dev.novara.gateway;
+
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.gateway.cache.CacheDirectory;
+import dev.novara.gateway.cache.LaneCache;
+import dev.novara.gateway.link.FirmLink;
+import dev.novara.gateway.log.FinalLog;
+import dev.novara.gateway.log.ReplicaLog;
+import dev.novara.gateway.log.ReplicaQueries;
+import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.owner.SessionAgent;
+import dev.novara.gateway.owner.SessionContext;
+import dev.novara.gateway.transport.FixAcceptor;
+import dev.novara.gateway.transport.SharedFiles;
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.CpuAffinity;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.net.Credentials;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.HighResolutionClock;
+import org.agrona.concurrent.NoOpIdleStrategy;
+import org.agrona.concurrent.SystemNanoClock;
+
+/** Starts the threads that serve FIX. */
+final class FixGateway implements AutoCloseable {
+  /** Each has a connection to a replica, which accepts 16 with one key. */
+  private static final int MAX_THREAD_COUNT = 8;
+
+  private static final int CPUS_PER_THREAD = 3;
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ClusterConfig config;
+  private final ClusterConfig.Gateway gateway;
+  private final CacheDirectory cache;
+  private final AgentThreads threads = new AgentThreads();
+  private final Map<Integer, SessionAgent> agentsByLane = new HashMap<>();
+  private final FixAcceptor acceptor;
+
+  /** {@code linkFactory} takes what wakes the thread that polls the link. */
+  FixGateway(
+      ClusterConfig config,
+      int index,
+      Function<Runnable, FirmLink> linkFactory,
+      Counters counters,
+      boolean acceptsDataLoss)
+      throws IOException {
+    this.config = config;
+    gateway = config.gateways().get(index);
+    cache = new CacheDirectory(gateway.directory().resolve("cache"));
+    KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
+    Credentials credentials = keys.loadCredentials(Principal.ofGateway(index));
+    var queries =
+        new ReplicaQueries(
+            () -> FeedQueries.create(credentials, config.getFeedAddresses(), QUERY_TIMEOUT),
+            "fix-queries");
+    int laneCount = config.venue().laneCount();
+    for (List<Integer> lanes : divideLanes()) {
+      long laneMask = lanes.stream().mapToLong(lane -> 1L << lane).sum();
+      var agent = new AtomicReference<SessionAgent>();
+      SessionContext context =
+          createContext(
+              linkFactory.apply(() -> Objects.requireNonNull(agent.get()).wakeUp()),
+              new ReplicaLog(credentials, config.getFeedAddresses(), laneMask, queries),
+              counters);
+      List<LaneCache> caches =
+          lanes.stream()
+              .map(
+                  lane ->
+                      new LaneCache(lane, laneCount, cache.openTable(keys.getClusterId(), lane)))
+              .toList();
+      agent.set(new SessionAgent(context, caches, laneCount, acceptsDataLoss));
+      lanes.forEach(lane -> agentsByLane.put(lane, agent.get()));
+    }
+    SharedFiles files = SharedFiles.load(config, index);
+    acceptor =
+        new FixAcceptor(
+            new InetSocketAddress(gateway.host(), gateway.port()),
+            files.tlsContext(),
+            files.passwords(),
+            agentsByLane,
+            laneCount);
+    for (SessionAgent agent : Set.copyOf(agentsByLane.values())) {
+      threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
+    }
+    if (Files.notExists(ImportAgent.getStoreDirectory(gateway))) {
+      acceptor.start();
+      return;
+    }
+    var log =
+        new ReplicaLog(
+            credentials, config.getFeedAddresses(), config.getNetworkLaneMask(), queries);
+    SessionContext context = createContext(linkFactory.apply(log::wakeUp), log, counters);
+    threads.start(
+        new ImportAgent(config, index, context, queries, this::endImport),
+        NoOpIdleStrategy.INSTANCE,
+        CpuAffinity.UNPINNED);
+  }
+
+  /** Logs the firms out, for which the links must still run. */
+  @Override
+  public void close() {
+    CloseHelper.closeAll(acceptor, threads, cache);
+  }
+
+  private SessionContext createContext(FirmLink link, FinalLog log, Counters counters) {
+    return new SessionContext(
+        link,
+        log,
+        new Instrument(gateway.symbol(), gateway.currency(), gateway.tickSize()),
+        config.finalityBoundNanos(),
+        SystemNanoClock.INSTANCE,
+        HighResolutionClock::epochMicros,
+        new SecureRandom()::nextLong,
+        counters);
+  }
+
+  /** The firms' cancels on disconnect and expiries must not wait for their Logons. */
+  private void endImport(Set<Integer> firms) {
+    for (int firm : firms) {
+      Objects.requireNonNull(agentsByLane.get(config.venue().getLane(firm))).postRecovery(firm);
+    }
+    acceptor.start();
+  }
+
+  /** Returns the lanes of each session thread. */
+  private Collection<List<Integer>> divideLanes() {
+    List<Integer> lanes = config.listNetworkLanes();
+    int threadCount =
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() / CPUS_PER_THREAD, 1, MAX_THREAD_COUNT);
+    return lanes.stream()
+        .collect(Collectors.groupingBy(lane -> lanes.indexOf(lane) % threadCount))
+        .values();
+  }
+}

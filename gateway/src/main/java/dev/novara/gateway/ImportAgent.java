@@ -1,0 +1,122 @@
+package dev.novara.gateway;
+
+import dev.novara.gateway.log.ReplicaQueries;
+import dev.novara.gateway.owner.SessionContext;
+import dev.novara.gateway.upgrade.OldStore;
+import dev.novara.gateway.upgrade.StoreImport;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.runtime.AtomicFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.agrona.concurrent.Agent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Imports the store that an earlier release has left in a gateway's directory, and then renames it.
+ */
+final class ImportAgent implements Agent {
+  private static final System.Logger LOGGER = System.getLogger(ImportAgent.class.getName());
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final ClusterConfig config;
+  private final int index;
+  private final Path directory;
+  private final OldStore store;
+  private final SessionContext context;
+  private final Consumer<Set<Integer>> completionHandler;
+
+  /** Is null once it is complete. */
+  private @Nullable StoreImport storeImport;
+
+  /** {@code completionHandler} gets the imported firms, on this agent's thread. */
+  ImportAgent(
+      ClusterConfig config,
+      int index,
+      SessionContext context,
+      ReplicaQueries queries,
+      Consumer<Set<Integer>> completionHandler) {
+    this.config = config;
+    this.index = index;
+    this.context = context;
+    this.completionHandler = completionHandler;
+    directory = getStoreDirectory(config.gateways().get(index));
+    store =
+        new OldStore(
+            directory,
+            KeyDirectory.open(config.keyDirectory()).getClusterId(),
+            directory.resolveSibling("commit-marker"),
+            config.countersDirectory().resolve("gateway" + index + ".commit-marker"));
+    storeImport =
+        new StoreImport(
+            store,
+            config.venue().laneCount(),
+            this::isImportedLane,
+            context,
+            queries::findControlState);
+    LOGGER.log(
+        System.Logger.Level.INFO,
+        "importing " + directory + "; FIX logons wait until that is complete");
+  }
+
+  static Path getStoreDirectory(ClusterConfig.Gateway gateway) {
+    return gateway.directory().resolve("store");
+  }
+
+  @Override
+  public int doWork() throws IOException {
+    StoreImport current = storeImport;
+    if (current == null) {
+      LockSupport.parkNanos(IDLE_NANOS);
+      return 0;
+    }
+    if (!current.isComplete()) {
+      return current.poll();
+    }
+    onClose();
+    Path newDirectory = directory.resolveSibling("store.imported-" + System.currentTimeMillis());
+    Files.move(directory, newDirectory);
+    AtomicFiles.flushPath(directory.resolveSibling(""));
+    LOGGER.log(
+        System.Logger.Level.INFO,
+        "the log has the %d firms of the store, which is now %s"
+            .formatted(current.getFirms().size(), newDirectory));
+    completionHandler.accept(current.getFirms());
+    return 1;
+  }
+
+  @Override
+  public void onClose() {
+    if (storeImport != null) {
+      storeImport = null;
+      context.log().close();
+      store.close();
+    }
+  }
+
+  @Override
+  public String roleName() {
+    return "fix-import";
+  }
+
+  /** A lane that has moved to another gateway has its sessions in that gateway's store. */
+  private boolean isImportedLane(int lane, boolean isReleased) {
+    boolean isNamed = config.gateways().get(index).lanes().contains(lane);
+    boolean hasOtherGateway =
+        config.gateways().stream().filter(gateway -> gateway.lanes().contains(lane)).count()
+            > (isNamed ? 1 : 0);
+    boolean isImported =
+        isNamed ? !(isReleased && hasOtherGateway) : hasOtherGateway && !isReleased;
+    if (!isImported) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "skipping lane " + lane + " of the store, which this gateway has given up");
+    }
+    return isImported;
+  }
+}

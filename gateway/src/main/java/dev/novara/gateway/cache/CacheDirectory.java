@@ -1,0 +1,153 @@
+package dev.novara.gateway.cache;
+
+import com.sleepycat.je.CacheMode;
+import com.sleepycat.je.Cursor;
+import com.sleepycat.je.CursorConfig;
+import com.sleepycat.je.Database;
+import com.sleepycat.je.DatabaseConfig;
+import com.sleepycat.je.DatabaseEntry;
+import com.sleepycat.je.DatabaseException;
+import com.sleepycat.je.Durability;
+import com.sleepycat.je.Environment;
+import com.sleepycat.je.EnvironmentConfig;
+import com.sleepycat.je.EnvironmentFailureException;
+import com.sleepycat.je.Get;
+import com.sleepycat.je.LockMode;
+import com.sleepycat.je.OperationStatus;
+import com.sleepycat.je.Transaction;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.PrivateDirectories;
+import dev.novara.protocol.runtime.ProcessLock;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.agrona.IoUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The Berkeley DB with a table for each lane. No write waits for a flush. */
+public final class CacheDirectory implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(CacheDirectory.class.getName());
+  private static final long MEMORY_BYTES = 128L << 20;
+
+  /** The log cleaner holds a record's lock while it reads the disk. */
+  private static final long LOCK_TIMEOUT_MINUTES = 5;
+
+  private final ProcessLock lock;
+  private final Environment environment;
+  private final List<Database> databases = new ArrayList<>();
+
+  /** Moves a damaged cache to {@code directory}/damaged, so that it is rebuilt from the log. */
+  public CacheDirectory(Path directory) throws IOException {
+    PrivateDirectories.createConfidentialDirectory(directory);
+    lock = ProcessLock.acquire(directory.resolve("lock"), directory.toString());
+    try {
+      environment = openEnvironment(directory);
+    } catch (DatabaseException | IOException exception) {
+      lock.close();
+      throw new NovaraException(
+          "cannot open " + directory + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  /** One thread may use the result. A cache of another cluster has other tables. */
+  public CacheTable openTable(long clusterId, int lane) {
+    var config = new DatabaseConfig().setAllowCreate(true).setTransactional(true);
+    databases.add(
+        environment.openDatabase(null, "v1-%016x-lane%d".formatted(clusterId, lane), config));
+    return new DatabaseTable(databases.getLast());
+  }
+
+  @Override
+  public void close() {
+    databases.forEach(Database::close);
+    environment.close();
+    lock.close();
+  }
+
+  private static Environment openEnvironment(Path directory) throws IOException {
+    var config = new EnvironmentConfig().setAllowCreate(true).setTransactional(true);
+    config.setCacheSize(MEMORY_BYTES).setCacheMode(CacheMode.EVICT_LN);
+    config.setDurability(Durability.COMMIT_NO_SYNC);
+    config.setLockTimeout(LOCK_TIMEOUT_MINUTES, TimeUnit.MINUTES);
+    config.setConfigParam(EnvironmentConfig.STATS_COLLECT, "false");
+    config.setConfigParam(EnvironmentConfig.FREE_DISK, Long.toString(64L << 20));
+    config.setConfigParam(EnvironmentConfig.LOG_FLUSH_NO_SYNC_INTERVAL, "100 ms");
+    config.setConfigParam(EnvironmentConfig.LOG_FLUSH_SYNC_INTERVAL, "5 s");
+    try {
+      return new Environment(directory.toFile(), config);
+    } catch (EnvironmentFailureException exception) {
+      Path damagedDirectory = directory.resolve("damaged");
+      LOGGER.log(
+          Level.WARNING, "moving the cache to " + damagedDirectory + ": " + exception.getMessage());
+      IoUtil.delete(damagedDirectory.toFile(), false);
+      Files.createDirectory(damagedDirectory);
+      try (var files = Files.newDirectoryStream(directory, "*.jdb")) {
+        for (Path file : files) {
+          Files.move(file, damagedDirectory.resolve(file.getFileName()));
+        }
+      }
+      return new Environment(directory.toFile(), config);
+    }
+  }
+
+  private final class DatabaseTable implements CacheTable {
+    private final Database database;
+
+    DatabaseTable(Database database) {
+      this.database = database;
+    }
+
+    @Override
+    public byte @Nullable [] findValue(byte[] key) {
+      var value = new DatabaseEntry();
+      return database.get(null, new DatabaseEntry(key), value, LockMode.READ_UNCOMMITTED)
+              == OperationStatus.SUCCESS
+          ? value.getData()
+          : null;
+    }
+
+    @Override
+    public void readEntries(byte[] prefix, BiConsumer<byte[], byte[]> consumer) {
+      var key = new DatabaseEntry(prefix);
+      var value = new DatabaseEntry();
+      try (Cursor cursor = database.openCursor(null, CursorConfig.READ_UNCOMMITTED)) {
+        for (Get move = Get.SEARCH_GTE;
+            cursor.get(key, value, move, null) != null && hasPrefix(key.getData(), prefix);
+            move = Get.NEXT) {
+          consumer.accept(key.getData(), value.getData());
+        }
+      }
+    }
+
+    @Override
+    public void writeEntries(List<Map.Entry<byte[], byte[]>> entries) {
+      Transaction transaction = environment.beginTransaction(null, null);
+      for (var entry : entries) {
+        var key = new DatabaseEntry(entry.getKey());
+        if (entry.getValue().length == 0) {
+          database.delete(transaction, key);
+        } else {
+          database.put(transaction, key, new DatabaseEntry(entry.getValue()));
+        }
+      }
+      transaction.commit();
+    }
+
+    @Override
+    public void deleteEntries(byte[] prefix) {
+      readEntries(prefix, (key, _) -> database.delete(null, new DatabaseEntry(key)));
+    }
+
+    private static boolean hasPrefix(byte[] key, byte[] prefix) {
+      int index = Arrays.mismatch(key, prefix);
+      return index == -1 || index == prefix.length;
+    }
+  }
+}

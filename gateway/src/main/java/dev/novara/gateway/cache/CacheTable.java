@@ -1,0 +1,22 @@
+package dev.novara.gateway.cache;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted map on the disk. After a crash it has a prefix of its writes, each whole or not at all.
+ */
+public interface CacheTable {
+  byte @Nullable [] findValue(byte[] key);
+
+  /** Passes the entries whose keys start with {@code prefix} to {@code consumer}. */
+  void readEntries(byte[] prefix, BiConsumer<byte[], byte[]> consumer);
+
+  /** An empty value is a deletion. */
+  void writeEntries(List<Map.Entry<byte[], byte[]>> entries);
+
+  /** Deletes the entries whose keys start with {@code prefix}, by ascending key. */
+  void deleteEntries(byte[] prefix);
+}

@@ -1,0 +1,231 @@
+package dev.novara.gateway.cache;
+
+import dev.novara.gateway.orders.CancelCause;
+import dev.novara.gateway.orders.FinalStep;
+import dev.novara.gateway.store.Commit;
+import dev.novara.gateway.store.CommitCodec;
+import dev.novara.gateway.store.Key;
+import dev.novara.gateway.store.Store;
+import dev.novara.gateway.store.Table;
+import dev.novara.protocol.ControlKind;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One firm's state after its last final commit, and the queue of steps that it has not reported.
+ */
+public final class FirmCache implements Store.FinalState {
+  private static final System.Logger LOGGER = System.getLogger(FirmCache.class.getName());
+
+  /** Its table is deleted first, so an interrupted deletion leaves a firm without state. */
+  private static final Key SUMMARY_KEY = new Key(Byte.MIN_VALUE, 0L);
+
+  private static final int RECORD_TABLE = -2;
+  private static final int STEP_TABLE = -1;
+
+  /** What the firm's records and steps imply, besides its tables. */
+  private static final class Summary {
+    long commitCount;
+
+    /** The count of the stored records of a commit whose last record has not followed. */
+    long partialRecordCount;
+
+    long firstStepIndex;
+    long endStepIndex;
+
+    /** The highest id that an order of a FIX session can have. */
+    long lastRequestId;
+
+    /** See {@link FirmCache#getForeignOrderStep}. */
+    long foreignOrderStep;
+
+    long disconnectTimeoutNanos;
+
+    /** Whether the next registration step ends a cancel on disconnect, and so is no bind. */
+    boolean isRegistrationEnding;
+
+    /** Whether a record has followed the last bind, which is then that of a FIX session. */
+    boolean isBoundForFix;
+
+    /** Whether another program has sent a request since the last commit. */
+    boolean hasOtherSender;
+  }
+
+  private final int firm;
+  private final WriteBuffer buffer;
+  private final Summary summary;
+
+  /** The step of the first queued entry, or 0 if it is unknown. */
+  private long firstQueuedStep;
+
+  private long bindCount;
+
+  FirmCache(int firm, WriteBuffer buffer) {
+    this.firm = firm;
+    this.buffer = buffer;
+    summary =
+        Objects.requireNonNullElseGet(
+            buffer.findValue(firm, SUMMARY_KEY, Summary.class), Summary::new);
+  }
+
+  public long getCommitCount() {
+    return summary.commitCount;
+  }
+
+  /** Returns the count of the firm's binds that this process has read. */
+  public long getBindCount() {
+    return bindCount;
+  }
+
+  /** Returns the timeout of the firm's registration for cancel on disconnect, or 0. */
+  public long getDisconnectTimeoutNanos() {
+    return summary.disconnectTimeoutNanos;
+  }
+
+  /** Returns whether the queue omits other programs' orders until the next commit. */
+  public boolean isOmittingForeignOrders() {
+    return summary.commitCount == 0 || summary.hasOtherSender;
+  }
+
+  /** Returns the last step up to which the queue has omitted other programs' orders. */
+  public long getForeignOrderStep() {
+    return summary.foreignOrderStep;
+  }
+
+  public long getFirstStepIndex() {
+    return summary.firstStepIndex;
+  }
+
+  public long getEndStepIndex() {
+    return summary.endStepIndex;
+  }
+
+  public FinalStep getStep(long index) {
+    return Objects.requireNonNull(
+        buffer.findValue(firm, new Key(STEP_TABLE, index), FinalStep.class));
+  }
+
+  @Override
+  public byte @Nullable [] findBytes(Key key) {
+    return summary.commitCount == 0 ? null : buffer.findBytes(firm, key);
+  }
+
+  @Override
+  public SortedMap<Long, byte[]> listEntries(Table table) {
+    return summary.commitCount == 0 ? new TreeMap<>() : buffer.listEntries(firm, table.getCode());
+  }
+
+  /** Takes a gateway record of {@code step}, and returns the commit that it completes, if any. */
+  public @Nullable Commit addRecord(long step, byte[] record, CommitCodec codec) {
+    if (!CommitCodec.isCommitRecord(record)) {
+      return null;
+    }
+    summary.isBoundForFix = true;
+    if (CommitCodec.isFirstRecord(record)) {
+      // The binding that wrote them has ended within its commit.
+      removePartialRecords();
+    }
+    Commit commit = null;
+    boolean hasFirstRecord = CommitCodec.isFirstRecord(record) || summary.partialRecordCount > 0;
+    if (hasFirstRecord && CommitCodec.isLastRecord(record)) {
+      List<byte[]> records = removePartialRecords();
+      records.add(record);
+      commit = codec.decodeCommit(records);
+      applyCommit(step, commit);
+    } else if (hasFirstRecord) {
+      buffer.putValue(firm, new Key(RECORD_TABLE, summary.partialRecordCount++), record);
+    }
+    buffer.putValue(firm, SUMMARY_KEY, summary);
+    return commit;
+  }
+
+  /** Takes the firm's next step, and queues what a FIX session must report of it. */
+  public void addStep(FinalStep step) {
+    trackBinding(step);
+    FinalStep.Result result = step.result;
+    step.isFixRequest = result != null && summary.isBoundForFix;
+    if (result != null && step.isFixRequest) {
+      summary.lastRequestId = Math.max(summary.lastRequestId, result.id());
+    } else if (result != null) {
+      summary.hasOtherSender = true;
+    }
+    if (summary.hasOtherSender) {
+      // A binary client can cause millions of steps a second, which are reported to that client.
+      step.removeOrdersAbove(summary.lastRequestId);
+    }
+    if (step.control == ControlKind.RESET_IDS) {
+      summary.lastRequestId = 0;
+    }
+    if (summary.commitCount > 0 && !step.isEmpty()) {
+      buffer.putValue(firm, new Key(STEP_TABLE, summary.endStepIndex++), step);
+    }
+    buffer.putValue(firm, SUMMARY_KEY, summary);
+  }
+
+  private void trackBinding(FinalStep step) {
+    if (step.disconnectTimeoutNanos >= 0) {
+      summary.disconnectTimeoutNanos = step.disconnectTimeoutNanos;
+      if (!summary.isRegistrationEnding) {
+        summary.isBoundForFix = false;
+        bindCount++;
+      }
+      summary.isRegistrationEnding = false;
+    } else if (step.cancelCause == CancelCause.CANCEL_ON_DISCONNECT) {
+      summary.isRegistrationEnding = true;
+    }
+  }
+
+  private List<byte[]> removePartialRecords() {
+    List<byte[]> records = new ArrayList<>();
+    for (long index = 0; index < summary.partialRecordCount; index++) {
+      var key = new Key(RECORD_TABLE, index);
+      records.add(Objects.requireNonNull(buffer.findBytes(firm, key)));
+      buffer.deleteValue(firm, key);
+    }
+    summary.partialRecordCount = 0;
+    return records;
+  }
+
+  private void applyCommit(long step, Commit commit) {
+    if (commit.index() == 0) {
+      buffer.deleteOwner(firm);
+      summary.commitCount = 0;
+      summary.firstStepIndex = summary.endStepIndex;
+      firstQueuedStep = 0;
+    } else if (summary.commitCount == 0) {
+      LOGGER.log(Level.DEBUG, "skipping a commit of firm {0}, whose earlier ones are lost", firm);
+      return;
+    } else if (commit.index() != summary.commitCount) {
+      throw new IllegalStateException(
+          "step %d has commit %d of firm %d, but expected %d"
+              .formatted(step, commit.index(), firm, summary.commitCount));
+    }
+    if (isOmittingForeignOrders()) {
+      // A record precedes the results of its step.
+      summary.foreignOrderStep = step - 1;
+      summary.hasOtherSender = false;
+    }
+    summary.commitCount++;
+    summary.lastRequestId = Math.max(summary.lastRequestId, commit.lastRequestId());
+    commit.changes().forEach((key, value) -> buffer.putValue(firm, key, value));
+    removeSteps(commit.reportedStep());
+  }
+
+  private void removeSteps(long lastStep) {
+    while (summary.firstStepIndex < summary.endStepIndex) {
+      if (firstQueuedStep == 0) {
+        firstQueuedStep = getStep(summary.firstStepIndex).step;
+      }
+      if (firstQueuedStep > lastStep) {
+        return;
+      }
+      buffer.deleteValue(firm, new Key(STEP_TABLE, summary.firstStepIndex++));
+      firstQueuedStep = 0;
+    }
+  }
+}

@@ -1,0 +1,291 @@
+package dev.novara.gateway.owner;
+
+import dev.novara.gateway.cache.CacheFollower;
+import dev.novara.gateway.link.FirmBinding;
+import dev.novara.gateway.orders.DisconnectState;
+import dev.novara.gateway.session.FixSession;
+import dev.novara.gateway.store.Commit;
+import dev.novara.gateway.store.CommitCodec;
+import dev.novara.gateway.transport.Connection;
+import dev.novara.gateway.transport.Logon;
+import dev.novara.protocol.NovaraException;
+import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.concurrent.status.AtomicCounter;
+import org.jspecify.annotations.Nullable;
+import quickfix.Message;
+
+/**
+ * Serves one firm from a connection until nothing of it is left to do. It binds the firm, continues
+ * from the cache, and writes each change to the log. No message leaves before its commit is final,
+ * so an owner can end at any moment, as in a crash.
+ */
+final class FirmOwner {
+  /** How long the first Logon waits for a sequencer, and for the cache to catch up. */
+  static final long START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final System.Logger LOGGER = System.getLogger(FirmOwner.class.getName());
+
+  private final int firm;
+  private final long writerId;
+  private final SessionContext context;
+  private final CacheFollower follower;
+  private final CommitCodec codec;
+  private final FirmBinder binder;
+  private final long startNanos;
+
+  /** The connections whose end is not committed. */
+  private final List<Connection> connections = new ArrayList<>();
+
+  /** The connections that an end of this owner must close. */
+  private final Set<Connection> readingConnections = new HashSet<>();
+
+  /** What the connections have delivered before the session could take it. */
+  private final Queue<Consumer<FixSession>> waitingInput = new ArrayDeque<>();
+
+  private @Nullable LoadedFirm state;
+  private boolean isRecoveryRequested;
+
+  /** Whether the results of the bindings before the current one are not all reported. */
+  private boolean isRecovering;
+
+  private boolean isSessionStarted;
+  private boolean isEnded;
+  private long activeNanos;
+
+  FirmOwner(int firm, SessionContext context, CacheFollower follower, CommitCodec codec) {
+    this.firm = firm;
+    this.context = context;
+    this.follower = follower;
+    this.codec = codec;
+    writerId = context.idGenerator().getAsLong();
+    startNanos = context.clock().nanoTime();
+    activeNanos = startNanos;
+    binder =
+        new FirmBinder(
+            firm,
+            writerId,
+            context.link(),
+            follower,
+            context.clock(),
+            (id, code, step) ->
+                Objects.requireNonNull(state).sender.handleResponse(id, code, step));
+  }
+
+  boolean isEnded() {
+    return isEnded;
+  }
+
+  int getConnectionCount() {
+    return connections.size();
+  }
+
+  boolean isAwaitingLog() {
+    return binder.isAwaitingFence()
+        || (binder.findBinding() != null && state != null && !state.commits.isEmpty());
+  }
+
+  /** Returns whether a short timeout, and no message, may let it continue. */
+  boolean isWaitingForTime() {
+    return binder.findBinding() == null || (state != null && state.sender.hasQueuedRequests());
+  }
+
+  void requestRecovery() {
+    isRecoveryRequested = true;
+  }
+
+  void connect(Connection connection, Logon logon) {
+    connections.add(connection);
+    readingConnections.add(connection);
+    passInput(session -> session.connect(connection, logon));
+  }
+
+  void addInput(Connection connection, Message message) {
+    passInput(session -> session.addInput(connection, message));
+  }
+
+  void endInput(Connection connection, String reason) {
+    readingConnections.remove(connection);
+    passInput(session -> session.endInput(connection, reason));
+  }
+
+  void logOut(String reason) {
+    if (isSessionStarted) {
+      passInput(session -> session.logOut(reason));
+    } else {
+      end(reason);
+    }
+  }
+
+  /** Takes each final commit of the firm. */
+  void handleCommit(Commit commit) {
+    if (state == null || isEnded) {
+      return;
+    }
+    if (commit.writerId() == writerId) {
+      state.commits.confirmCommit();
+    } else {
+      end("another gateway has taken the firm over");
+    }
+  }
+
+  /** Does one duty cycle, and returns whether the next one has work at once. */
+  boolean poll(AtomicCounter messageCount) {
+    String failure = binder.findFailure();
+    if (!isEnded && failure != null) {
+      end(failure);
+    }
+    if (isEnded) {
+      return false;
+    }
+    try {
+      if (binder.tryPassFence()) {
+        state = state == null ? new LoadedFirm(firm, writerId, context, follower, codec) : state;
+        state.startBinding(binder.getFenceStep());
+        isRecovering = true;
+      }
+      boolean hasWork = state != null && serveFirm(state, messageCount);
+      if (!isEnded) {
+        updateBinding();
+      }
+      return hasWork;
+    } catch (NovaraException exception) {
+      end(String.valueOf(exception.getMessage()));
+      return false;
+    }
+  }
+
+  /** Call it ten times a second. */
+  void checkTimers() {
+    long nowNanos = context.clock().nanoTime();
+    if (state != null && isSessionStarted) {
+      state.firm.session.checkTimers();
+      if (state.firm.disconnectState.isLive()) {
+        context.link().markLive(firm, DisconnectState.TIMEOUT.toNanos());
+      }
+    }
+    boolean hasOpenConnection = readingConnections.stream().anyMatch(Connection::isOpen);
+    if (hasOpenConnection || (binder.findBinding() != null && follower.isCurrent())) {
+      activeNanos = nowNanos;
+    }
+    if (state == null && nowNanos - startNanos > START_TIMEOUT_NANOS) {
+      end("no sequencer serves the gateway, or its cache is behind the log");
+    } else if (state == null && !hasOpenConnection && !isRecoveryRequested) {
+      end("the connection ended before the reply to its Logon");
+    } else if (state != null && nowNanos - activeNanos > DisconnectState.TIMEOUT.toNanos()) {
+      // The venue cancels on disconnect by itself, and the next owner finds the rest.
+      end("its session has ended while the gateway could not commit");
+    }
+  }
+
+  /** Closes the connections without their uncommitted output, and releases the firm. */
+  void end(@Nullable String reason) {
+    if (isEnded) {
+      return;
+    }
+    if (reason != null) {
+      LOGGER.log(Level.WARNING, "disconnecting firm " + firm + ": " + reason);
+    }
+    isEnded = true;
+    binder.close();
+    connections.forEach(Connection::discardOutput);
+    if (reason != null) {
+      readingConnections.forEach(Connection::discardOutput);
+    }
+    connections.clear();
+    if (state != null) {
+      state.firm.session.close();
+    }
+  }
+
+  private void passInput(Consumer<FixSession> input) {
+    if (state != null && isSessionStarted) {
+      input.accept(state.firm.session);
+    } else {
+      waitingInput.add(input);
+    }
+  }
+
+  private boolean serveFirm(LoadedFirm loaded, AtomicCounter messageCount) {
+    FixSession session = loaded.firm.session;
+    int inputCount = session.processInput();
+    if (inputCount > 0) {
+      messageCount.getAndAdd(inputCount);
+    }
+    // Further fills must not keep the firm from a Logon at another gateway.
+    boolean isNeeded = isRecovering || !connections.isEmpty() || loaded.hasOpenWork();
+    boolean hasWork = (isNeeded && loaded.reportResults(inputCount) > 0) || inputCount > 0;
+    FirmBinding binding = binder.findBinding();
+    if (binding != null && isRecovering && loaded.isReportedThrough(binder.getFenceStep())) {
+      endRecovery(loaded);
+      hasWork = true;
+    }
+    hasWork |= session.sendBacklog();
+    boolean isReady = binding != null && !isRecovering && !needsOtherTimeout();
+    if (!isRecovering
+        && loaded.firm.pendingRequests.hasDisconnectCancel()
+        && loaded.firm.disconnectState.isCancelObsolete()) {
+      loaded.sender.dropDisconnectCancel();
+      isReady = false;
+      hasWork = true;
+    }
+    if (binding != null && loaded.tryCommit(connections)) {
+      connections.removeIf(Connection::isDisconnected);
+    } else {
+      hasWork = false;
+    }
+    if (binding != null) {
+      loaded.commits.sendRecords(binding);
+    }
+    loaded.sender.sendNextRequest(isReady ? binding : null, loaded.commits::isSent);
+    if (isReady && connections.isEmpty() && !loaded.hasOpenWork() && loaded.isCommitted()) {
+      end(null);
+    }
+    return hasWork;
+  }
+
+  private void endRecovery(LoadedFirm loaded) {
+    isRecovering = false;
+    loaded.firm.disconnectState.confirmBinding(binder.getTimeoutNanos());
+    loaded.sender.resolveOpenRequests();
+    if (!isSessionStarted) {
+      loaded.firm.endRecovery();
+      isSessionStarted = true;
+      waitingInput.forEach(input -> input.accept(loaded.firm.session));
+      waitingInput.clear();
+    }
+  }
+
+  private void updateBinding() {
+    boolean needsBind =
+        binder.findBinding() == null
+            || (state != null
+                && !isRecovering
+                && !state.sender.hasUnansweredRequest()
+                && needsOtherTimeout());
+    if (needsBind && binder.canBind()) {
+      binder.bindFirm(selectTimeoutNanos());
+      if (state != null) {
+        state.firm.disconnectState.startBinding();
+      }
+    }
+  }
+
+  private boolean needsOtherTimeout() {
+    return selectTimeoutNanos() != binder.getTimeoutNanos();
+  }
+
+  /** The first bind changes no registration, because the Logon may be invalid. */
+  private long selectTimeoutNanos() {
+    long loggedNanos = follower.getFirm(firm).getDisconnectTimeoutNanos();
+    return state == null ? loggedNanos : state.firm.disconnectState.selectTimeoutNanos(loggedNanos);
+  }
+}

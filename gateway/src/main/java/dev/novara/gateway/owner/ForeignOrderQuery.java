@@ -1,0 +1,110 @@
+package dev.novara.gateway.owner;
+
+import dev.novara.gateway.cache.FirmCache;
+import dev.novara.gateway.log.FinalLog;
+import dev.novara.gateway.orders.FinalStep;
+import dev.novara.gateway.orders.OrderReconstruction;
+import dev.novara.gateway.orders.OrderTable;
+import dev.novara.gateway.store.Store;
+import dev.novara.gateway.store.Store.Counter;
+import dev.novara.protocol.feed.OpenOrders;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the replicas for the orders that a firm's other programs have left in the book. */
+final class ForeignOrderQuery {
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private record Answer(long step, long firstOrderStep, List<OpenOrders> pages) {}
+
+  private final int firm;
+  private final FirmCache cache;
+  private final OrderTable orders;
+  private final FinalLog log;
+  private final NanoClock clock;
+
+  /** The {@link FirmCache#getForeignOrderStep} at which the stored foreign orders were complete. */
+  private final Counter completeStep;
+
+  private @Nullable CompletableFuture<Answer> query;
+  private long retryNanos;
+
+  ForeignOrderQuery(
+      int firm, Store store, FirmCache cache, OrderTable orders, FinalLog log, NanoClock clock) {
+    this.firm = firm;
+    this.cache = cache;
+    this.orders = orders;
+    this.log = log;
+    this.clock = clock;
+    // An imported store has recorded whether it lacks ClOrdIDs.
+    completeStep = store.loadCounter("foreign_order_step", cache.getCommitCount() == 0 ? -1 : 0);
+    retryNanos = clock.nanoTime();
+  }
+
+  boolean isPending() {
+    return completeStep.getValue() < cache.getForeignOrderStep() && cache.getCommitCount() > 0;
+  }
+
+  /**
+   * Stores the orders if they are known. The firm's steps must be reported through {@link
+   * FirmCache#getForeignOrderStep}, and no further.
+   */
+  boolean tryComplete(long cachedStep) {
+    long step = cache.getForeignOrderStep();
+    if (query == null && clock.nanoTime() - retryNanos >= 0) {
+      query =
+          log.findFirstOrderStep(firm, step)
+              .thenCombine(
+                  queryPages(new ArrayList<>(), 0, step),
+                  (firstOrderStep, pages) -> new Answer(step, firstOrderStep, pages));
+      var unused = query.whenComplete((_, _) -> log.wakeUp());
+    }
+    if (query == null || !query.isDone()) {
+      return false;
+    }
+    if (query.isCompletedExceptionally() || query.resultNow().step != step) {
+      query = null;
+      retryNanos = clock.nanoTime() + RETRY_INTERVAL_NANOS;
+      return false;
+    }
+    Answer answer = query.resultNow();
+    if (cachedStep < answer.pages.getLast().step()) {
+      return false;
+    }
+    query = null;
+    storeOrders(answer);
+    return true;
+  }
+
+  private void storeOrders(Answer answer) {
+    var reconstruction = new OrderReconstruction(answer.step, answer.pages);
+    for (long index = cache.getFirstStepIndex(); index < cache.getEndStepIndex(); index++) {
+      FinalStep step = cache.getStep(index);
+      if (step.step > answer.step) {
+        reconstruction.addStep(step);
+      }
+    }
+    orders.replaceForeignOrders(reconstruction.getOrders());
+    if (completeStep.getValue() < 0 && answer.firstOrderStep <= answer.step) {
+      // Those orders can be of FIX sessions whose state is lost.
+      orders.markForgottenIds();
+    }
+    completeStep.setValue(answer.step);
+  }
+
+  private CompletableFuture<List<OpenOrders>> queryPages(
+      List<OpenOrders> pages, long afterOrderId, long minStep) {
+    return log.findOpenOrders(firm, afterOrderId, minStep)
+        .thenCompose(
+            page -> {
+              pages.add(page);
+              return page.hasMore()
+                  ? queryPages(pages, page.orders().getLast().clientOrderId(), page.step())
+                  : CompletableFuture.completedFuture(pages);
+            });
+  }
+}

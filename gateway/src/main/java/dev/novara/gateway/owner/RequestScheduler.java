@@ -1,0 +1,179 @@
+package dev.novara.gateway.owner;
+
+import dev.novara.gateway.orders.Command;
+import dev.novara.gateway.orders.DisconnectState;
+import dev.novara.gateway.orders.LaneRequest;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queues one firm's requests. It has one unanswered request at a time, so that a request can be
+ * repeated after BUSY under the same id, and so that the next one's target is known.
+ */
+final class RequestScheduler {
+  /** After this many BUSY answers in a row, orders give way to a waiting cancel. */
+  static final int MAX_BUSY_COUNT_BEFORE_CANCEL = 2;
+
+  /** A cancel waits at least this long, so that it outlasts a failover. */
+  static final long MIN_CANCEL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A cancel that is long enough to cause its own revocation must not be repeated for ever. */
+  static final int MAX_REVOKED_RETRY_COUNT = 2;
+
+  /** An ended session's orders expire this long after its end, before its registration does. */
+  static final long ENDED_SESSION_TIMEOUT_NANOS = DisconnectState.TIMEOUT.toNanos() / 2;
+
+  private final long timeoutNanos;
+  private final Consumer<LaneRequest> failureSink;
+  private final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
+  private @Nullable QueuedRequest offeredRequest;
+  private int busyCount;
+
+  // The last request that was answered with a step, and how often it was revoked before.
+  private long lastAppliedId;
+  private int retryCount;
+
+  private record QueuedRequest(LaneRequest request, long deadlineNanos) {
+    QueuedRequest limitOrderDeadline(long maxDeadlineNanos) {
+      return request.isCancel() || deadlineNanos - maxDeadlineNanos <= 0
+          ? this
+          : new QueuedRequest(request, maxDeadlineNanos);
+    }
+
+    boolean isDisconnectCancel() {
+      return request.command().kind() == Command.Kind.DISCONNECT_CANCEL;
+    }
+  }
+
+  /** {@code failureSink} gets each request that was not applied within {@code timeoutNanos}. */
+  RequestScheduler(long timeoutNanos, Consumer<LaneRequest> failureSink) {
+    this.timeoutNanos = timeoutNanos;
+    this.failureSink = failureSink;
+  }
+
+  /** Queues {@code request}, unless it is an order that is stale by now. */
+  void addRequest(LaneRequest request, long creationNanos, long nowNanos) {
+    long freshNanos = creationNanos + Command.MAX_AGE.toNanos() - nowNanos;
+    if (!request.isCancel() && freshNanos < 0) {
+      failureSink.accept(request);
+      return;
+    }
+    long waitNanos =
+        request.isCancel() ? getCancelTimeoutNanos() : Math.min(timeoutNanos, freshNanos);
+    var queued = new QueuedRequest(request, nowNanos + waitNanos);
+    if (queued.isDisconnectCancel()) {
+      limitOrderDeadlines(nowNanos + ENDED_SESSION_TIMEOUT_NANOS);
+    }
+    requests.add(queued);
+  }
+
+  boolean hasQueuedRequests() {
+    return !requests.isEmpty();
+  }
+
+  @Nullable LaneRequest findOfferedRequest() {
+    return offeredRequest == null ? null : offeredRequest.request;
+  }
+
+  /**
+   * Removes and returns a queued cancel on disconnect, and fails the orders before it. It waits for
+   * the response to an offered request.
+   */
+  @Nullable LaneRequest removeDisconnectCancel() {
+    if (offeredRequest != null || requests.stream().noneMatch(QueuedRequest::isDisconnectCancel)) {
+      return null;
+    }
+    for (var iterator = requests.iterator(); ; ) {
+      QueuedRequest queued = iterator.next();
+      if (queued.isDisconnectCancel()) {
+        iterator.remove();
+        return queued.request;
+      } else if (!queued.request.isCancel()) {
+        iterator.remove();
+        failureSink.accept(queued.request);
+      }
+    }
+  }
+
+  /** Fails what has expired. {@code binding} offers a request, and returns whether it was sent. */
+  void offerRequest(Predicate<LaneRequest> binding, long nowNanos) {
+    expireRequests(nowNanos);
+    if (offeredRequest == null) {
+      failOrdersBeforeCancel();
+      if (!requests.isEmpty() && binding.test(requests.getFirst().request)) {
+        offeredRequest = requests.removeFirst();
+      }
+    }
+  }
+
+  /** Takes the first response to the offered request, if there is one. */
+  void handleResponse(boolean isBusy) {
+    if (offeredRequest == null) {
+      return;
+    }
+    if (isBusy) {
+      requests.addFirst(offeredRequest);
+      busyCount++;
+    } else {
+      busyCount = 0;
+      retryCount = offeredRequest.request.id() == lastAppliedId ? retryCount + 1 : 0;
+      lastAppliedId = offeredRequest.request.id();
+    }
+    offeredRequest = null;
+  }
+
+  /** Repeats {@code request} if it is a cancel that no later request has passed, or fails it. */
+  void handleRevocation(LaneRequest request, long nowNanos) {
+    if (request.isCancel()
+        && request.id() == lastAppliedId
+        && retryCount < MAX_REVOKED_RETRY_COUNT
+        && offeredRequest == null) {
+      requests.addFirst(new QueuedRequest(request, nowNanos + getCancelTimeoutNanos()));
+    } else {
+      failureSink.accept(request);
+    }
+  }
+
+  /** A cancel has a whole timeout after that of the orders before it. */
+  private long getCancelTimeoutNanos() {
+    return Math.max(2 * timeoutNanos, MIN_CANCEL_TIMEOUT_NANOS);
+  }
+
+  private void limitOrderDeadlines(long maxDeadlineNanos) {
+    for (int count = requests.size(); count > 0; count--) {
+      requests.addLast(requests.removeFirst().limitOrderDeadline(maxDeadlineNanos));
+    }
+    if (offeredRequest != null) {
+      offeredRequest = offeredRequest.limitOrderDeadline(maxDeadlineNanos);
+    }
+  }
+
+  /** Ids must increase, so the orders that a cancel passes cannot be applied afterwards. */
+  private void failOrdersBeforeCancel() {
+    if (busyCount >= MAX_BUSY_COUNT_BEFORE_CANCEL
+        && requests.stream().anyMatch(queued -> queued.request.isCancel())
+        && !requests.getFirst().request.isCancel()) {
+      while (!requests.getFirst().request.isCancel()) {
+        failureSink.accept(requests.removeFirst().request);
+      }
+      busyCount = 0;
+    }
+  }
+
+  private void expireRequests(long nowNanos) {
+    for (var iterator = requests.iterator(); iterator.hasNext(); ) {
+      QueuedRequest queued = iterator.next();
+      // A cancel on disconnect keeps its position, so that it cannot remove later orders.
+      if (!queued.isDisconnectCancel()) {
+        if (nowNanos - queued.deadlineNanos < 0) {
+          return;
+        }
+        iterator.remove();
+        failureSink.accept(queued.request);
+      }
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.novara.gateway.owner;
+
+import dev.novara.cluster.launch.CounterNames;
+import dev.novara.gateway.cache.CacheFollower;
+import dev.novara.gateway.cache.LaneCache;
+import dev.novara.gateway.store.Commit;
+import dev.novara.gateway.store.CommitCodec;
+import dev.novara.gateway.transport.Connection;
+import dev.novara.gateway.transport.Logon;
+import dev.novara.platform.process.Counters;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.status.AtomicCounter;
+import quickfix.Message;
+
+/**
+ * A session thread. It follows the log for some lanes, and runs the owners of their firms. The
+ * {@code post} methods are for other threads.
+ */
+public final class SessionAgent implements Agent, CacheFollower.Listener {
+  private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final SessionContext context;
+  private final CacheFollower follower;
+  private final CommitCodec codec = new CommitCodec();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, FirmOwner> owners = new HashMap<>();
+  private final AtomicCounter cycleCount;
+  private final AtomicCounter connectionCount;
+  private final AtomicCounter messageCount;
+  private final AtomicCounter failedLaneCount;
+  private final AtomicBoolean isWaiting = new AtomicBoolean();
+  private int reportedConnectionCount;
+  private int reportedFailedLaneCount;
+  private long timerNanos;
+  private long waitNanos;
+  private boolean isAwaitingLog;
+
+  /** See {@link CacheFollower} for {@code acceptsDataLoss}. */
+  public SessionAgent(
+      SessionContext context, List<LaneCache> lanes, int laneCount, boolean acceptsDataLoss) {
+    this.context = context;
+    follower =
+        new CacheFollower(lanes, laneCount, context.log(), context.clock(), acceptsDataLoss, this);
+    Counters counters = context.counters();
+    cycleCount = counters.getCounter(CounterNames.GATEWAY_CYCLES);
+    connectionCount = counters.getCounter("fix_sessions");
+    messageCount = counters.getCounter("fix_received_messages_total");
+    failedLaneCount = counters.getCounter("fix_lanes_without_feed");
+    var unused = counters.getCounter("fix_busy_requests_total");
+    timerNanos = context.clock().nanoTime();
+  }
+
+  public void postConnect(Connection connection, Logon logon) {
+    postTask(() -> getOrCreateOwner(logon.firm()).connect(connection, logon));
+  }
+
+  public void postMessage(int firm, Connection connection, Message message) {
+    postToOwner(firm, owner -> owner.addInput(connection, message));
+  }
+
+  public void postEndOfInput(int firm, Connection connection, String reason) {
+    postToOwner(firm, owner -> owner.endInput(connection, reason));
+  }
+
+  /** Completes the open requests and cancels of {@code firm} without a Logon. */
+  public void postRecovery(int firm) {
+    postTask(() -> getOrCreateOwner(firm).requestRecovery());
+  }
+
+  /** Sends a Logout to every firm. */
+  public void postShutdown() {
+    postTask(() -> owners.values().forEach(owner -> owner.logOut("the gateway is stopping")));
+  }
+
+  /** Ends the thread's wait. Call it after a change that the thread must see. */
+  public void wakeUp() {
+    if (isWaiting.get() && isWaiting.getAndSet(false)) {
+      context.log().wakeUp();
+    }
+  }
+
+  @Override
+  public int doWork() {
+    isWaiting.set(waitNanos > 0);
+    int workCount = context.link().poll();
+    boolean hasInput = workCount > 0 || !tasks.isEmpty();
+    workCount += follower.poll(hasInput ? 0 : waitNanos, !owners.isEmpty(), isAwaitingLog);
+    isWaiting.set(false);
+    workCount += context.link().poll();
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      task.run();
+    }
+    if (context.clock().nanoTime() - timerNanos >= 0) {
+      timerNanos = context.clock().nanoTime() + TIMER_INTERVAL_NANOS;
+      owners.values().stream().filter(owner -> !owner.isEnded()).forEach(FirmOwner::checkTimers);
+    }
+    pollOwners();
+    return workCount;
+  }
+
+  @Override
+  public void onCommit(int firm, Commit commit) {
+    FirmOwner owner = owners.get(firm);
+    if (owner != null) {
+      owner.handleCommit(commit);
+    }
+  }
+
+  @Override
+  public void onCachesCleared() {
+    owners.values().forEach(owner -> owner.end("the venue has lost steps of its session"));
+  }
+
+  @Override
+  public void onClose() {
+    owners.values().forEach(owner -> owner.end(null));
+    follower.close();
+  }
+
+  @Override
+  public String roleName() {
+    return "fix-sessions";
+  }
+
+  private void pollOwners() {
+    waitNanos = WAIT_NANOS;
+    isAwaitingLog = false;
+    int count = 0;
+    for (var iterator = owners.values().iterator(); iterator.hasNext(); ) {
+      FirmOwner owner = iterator.next();
+      boolean hasWork = owner.poll(messageCount);
+      if (owner.isEnded()) {
+        iterator.remove();
+        continue;
+      }
+      if (hasWork || owner.isWaitingForTime()) {
+        waitNanos = hasWork ? 0 : Math.min(waitNanos, SHORT_WAIT_NANOS);
+      }
+      isAwaitingLog |= owner.isAwaitingLog();
+      count += owner.getConnectionCount();
+    }
+    // All session threads add to these counters.
+    cycleCount.increment();
+    connectionCount.getAndAdd(count - reportedConnectionCount);
+    reportedConnectionCount = count;
+    failedLaneCount.getAndAdd(follower.getFailedLaneCount() - reportedFailedLaneCount);
+    reportedFailedLaneCount = follower.getFailedLaneCount();
+  }
+
+  private FirmOwner getOrCreateOwner(int firm) {
+    return owners.compute(
+        firm,
+        (_, owner) ->
+            owner == null || owner.isEnded()
+                ? new FirmOwner(firm, context, follower, codec)
+                : owner);
+  }
+
+  private void postToOwner(int firm, Consumer<FirmOwner> task) {
+    postTask(
+        () -> {
+          FirmOwner owner = owners.get(firm);
+          if (owner != null && !owner.isEnded()) {
+            task.accept(owner);
+          }
+        });
+  }
+
+  private void postTask(Runnable task) {
+    tasks.add(task);
+    wakeUp();
+  }
+}

@@ -1,0 +1,252 @@
+package dev.novara.gateway.owner;
+
+import static dev.novara.gateway.FixMessages.formatTime;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.gateway.model.FixSimulation;
+import dev.novara.gateway.model.ModelVenue;
+import dev.novara.gateway.model.SimulatedFirm;
+import dev.novara.gateway.orders.DisconnectState;
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The gateway's part of cancel on disconnect. */
+final class CancelOnDisconnectTest {
+  private static final String ORDER = "35=D 54=2 44=100 38=1 ";
+  private static final String CANCEL_REPORT = "150=4 11=a 58=cancel_on_disconnect";
+  private static final long TIMEOUT_NANOS = DisconnectState.TIMEOUT.toNanos();
+  private static final long HOUR_NANOS = Duration.ofHours(1).toNanos();
+
+  private final FixSimulation simulation = new FixSimulation(1);
+  private final ModelVenue venue = simulation.venue;
+  private final SimulatedFirm firm = simulation.createFirm(1);
+
+  @Test
+  void aSessionKeepsItsOrdersUntilItsEndAlsoAcrossFailovers() {
+    enterFirstOrder();
+    for (int count = 0; count < 3; count++) {
+      simulation.runFor(2000);
+      venue.failOver(0);
+    }
+    assertThat(venue.countOrders(firm.number)).isOne();
+
+    firm.disconnect();
+    simulation.runFor(100);
+    assertThat(venue.countOrders(firm.number)).isZero();
+    assertThat(venue.getTimeoutNanos(firm.number)).isZero();
+    simulation.logOn(firm, 1, "");
+    simulation.expectReports(firm, CANCEL_REPORT);
+  }
+
+  @Test
+  void aLogonIsAnsweredOnlyAfterItsRegistrationIsFinal() {
+    simulation.logOn(firm, 0, "");
+    simulation.runFor(10);
+    venue.isFinalityStalled = true;
+    firm.resetNumbers(" 7001=Y");
+    simulation.runFor(6000);
+    assertThat(firm.isLoggedOn()).isFalse();
+
+    venue.isFinalityStalled = false;
+    simulation.runUntil(() -> !firm.isConnected());
+    simulation.runFor(100);
+    assertThat(firm.isLoggedOn()).isFalse();
+    assertThat(venue.countSteps(OrderType.MASS_CANCEL)).isZero();
+  }
+
+  @Test
+  void aLogonWithinASessionChangesIt() {
+    simulation.logOn(firm, 0, "");
+    for (boolean isEnabled : List.of(true, false, true)) {
+      firm.resetNumbers(isEnabled ? " 7001=Y" : "");
+      simulation.runUntil(firm::isLoggedOn);
+      assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(isEnabled ? TIMEOUT_NANOS : 0);
+    }
+    firm.disconnect();
+    simulation.runFor(100);
+    assertThat(venue.countSteps(OrderType.MASS_CANCEL)).isOne();
+  }
+
+  @Test
+  void aRefusedLogonThatHasEndedTheRegistrationCancelsTheOrders() {
+    enterFirstOrder();
+    firm.resetNumbers(" 52=" + formatTime(-600));
+    simulation.runUntil(() -> !firm.isConnected());
+    simulation.runFor(100);
+    assertThat(venue.countOrders(firm.number)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " 7001=Y"})
+  void aLogonSoonAfterTheLossOfAGatewayCancelsTheEarlierOrdersOnly(String fields) {
+    enterFirstOrder();
+    simulation.restartGateway(0);
+    firm.connect(simulation.gateways[1], fields);
+    simulation.exchange(firm, ORDER + "11=b", CANCEL_REPORT, "150=0 11=b");
+    simulation.runFor(4000);
+    assertThat(venue.countOrders(firm.number)).isOne();
+  }
+
+  @Test
+  void noOrderPassesAnEarlierSessionsCancel() {
+    enterFirstOrder();
+    simulation.restartGateway(0);
+    venue.forcedResultCode = 0;
+    simulation.logOn(firm, 1, "");
+    simulation.exchange(firm, ORDER + "11=b", "150=8 58=busy");
+    assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(TIMEOUT_NANOS);
+
+    // The gateway keeps that registration alive no more.
+    simulation.expectReports(firm, CANCEL_REPORT);
+    venue.forcedResultCode = -1;
+    simulation.exchange(firm, ORDER + "11=b", "150=0");
+    assertThat(venue.countSteps(OrderType.MASS_CANCEL)).isZero();
+  }
+
+  @Test
+  void aSessionThatOutlastsAPauseRegistersAgain() {
+    enterFirstOrder();
+    pauseUntilVenueCancel();
+    simulation.isPaused[0] = false;
+    simulation.expectReports(firm, CANCEL_REPORT);
+    simulation.exchange(firm, ORDER + "11=b", "150=0");
+    assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(TIMEOUT_NANOS);
+
+    firm.disconnect();
+    simulation.runFor(100);
+    assertThat(venue.countOrders(firm.number)).isZero();
+  }
+
+  @Test
+  void anEndedSessionsOrderDoesNotFollowTheVenuesCancel() {
+    enterFirstOrder();
+    pauseUntilVenueCancel();
+    firm.send(ORDER + "11=b");
+    simulation.isPaused[0] = false;
+    simulation.tick();
+    firm.disconnect();
+
+    simulation.runFor(100);
+    simulation.logOn(firm, 0, "");
+    simulation.expectReports(firm, CANCEL_REPORT, "150=8 11=b 58=busy");
+    assertThat(venue.countSteps(OrderType.MASS_CANCEL)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true,true,0",
+    "true,false,0",
+    "false,true,0",
+    "true,true,1",
+    "true,false,1",
+    "false,true,1",
+    "false,false,1"
+  })
+  void aPausedGatewayLeavesAnotherProgramsOrdersAndRegistration(
+      boolean hasTimedOut, boolean hasConnectionEnded, int timeoutHours) {
+    enterFirstOrder();
+    simulation.isPaused[0] = true;
+    simulation.runFor(hasTimedOut ? 4000 : 1500);
+    takeOverFirm(timeoutHours * HOUR_NANOS);
+    long orderCount = venue.countOrders(firm.number);
+    long controlCount = venue.countSteps(OrderType.CONTROL);
+    if (hasConnectionEnded) {
+      firm.disconnect();
+    }
+    simulation.gateways[0].isFeedStalled = true;
+    simulation.isPaused[0] = false;
+    simulation.runFor(2000);
+    simulation.gateways[0].isFeedStalled = false;
+    simulation.runFor(4000);
+
+    assertThat(firm.isConnected()).isFalse();
+    assertThat(venue.countSteps(OrderType.CONTROL)).isEqualTo(controlCount);
+    simulation.logOn(firm, 0, "");
+    simulation.runFor(4000);
+    assertThat(venue.countOrders(firm.number)).isEqualTo(orderCount);
+  }
+
+  @Test
+  void anEndedSessionThatTheVenueHasCanceledRemovesNoLaterOrder() {
+    enterFirstOrder();
+    simulation.restartGateway(0);
+    simulation.runUntil(() -> venue.countOrders(firm.number) == 0);
+    takeOverFirm(0);
+    simulation.logOn(firm, 0, " 7001=Y");
+    simulation.exchange(firm, ORDER + "11=b", CANCEL_REPORT, "150=0");
+    assertThat(venue.countOrders(firm.number)).isEqualTo(2);
+
+    // The venue's cancel does not stand in for that of the next session.
+    firm.disconnect();
+    simulation.runFor(100);
+    assertThat(venue.countOrders(firm.number)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" 34=2 141=Y", " 108=0", " 789=9", " 52=20200101-00:00:00"})
+  void aRefusedLogonKeepsAnotherProgramsRegistration(String fields) {
+    simulation.logOn(simulation.createFirm(2), 0, "");
+    takeOverFirm(HOUR_NANOS);
+    firm.connect(simulation.gateways[0], " 7001=Y" + fields);
+    simulation.runUntil(() -> !firm.isConnected());
+    simulation.runFor(4000);
+    assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(HOUR_NANOS);
+    assertThat(venue.countOrders(firm.number)).isOne();
+  }
+
+  @Test
+  void aRefusedLogonCancelsNoOrder() {
+    simulation.logOn(firm, 0, "");
+    simulation.exchange(firm, ORDER + "11=a", "150=0");
+    firm.disconnect();
+    firm.connect(simulation.gateways[1], " 7001=Y 52=" + formatTime(-600));
+    simulation.runFor(5000);
+    assertThat(venue.getTimeoutNanos(firm.number)).isZero();
+    assertThat(venue.countOrders(firm.number)).isOne();
+  }
+
+  @Test
+  void anAcceptedLogonEndsAnotherProgramsRegistration() {
+    simulation.logOn(simulation.createFirm(2), 0, "");
+    takeOverFirm(HOUR_NANOS);
+    simulation.logOn(firm, 0, "");
+    simulation.exchange(firm, ORDER + "11=a", "150=0");
+    assertThat(venue.getTimeoutNanos(firm.number)).isZero();
+    assertThat(venue.countOrders(firm.number)).isEqualTo(2);
+  }
+
+  @Test
+  void theVenueCancelsForASessionThatEndsWhileTheFeedIsStalled() {
+    enterFirstOrder();
+    simulation.gateways[0].isFeedStalled = true;
+    for (int index = 0; index < 10; index++) {
+      simulation.exchange(firm, ORDER + "11=" + index);
+    }
+    firm.disconnect();
+    simulation.runFor(3500);
+    assertThat(venue.countOrders(firm.number)).isZero();
+    simulation.logOn(firm, 1, "");
+  }
+
+  private void enterFirstOrder() {
+    simulation.logOn(firm, 0, " 7001=Y");
+    simulation.exchange(firm, ORDER + "11=a", "150=0");
+  }
+
+  private void pauseUntilVenueCancel() {
+    simulation.isPaused[0] = true;
+    simulation.runUntil(() -> venue.countOrders(firm.number) == 0);
+  }
+
+  private void takeOverFirm(long timeoutNanos) {
+    venue.bindOtherProgram(firm.number, timeoutNanos);
+    venue.enterOrder(firm.number, venue.getTimeMicros(), OrderFlags.SELL, 200, 1);
+    simulation.runFor(10);
+  }
+}
