@@ -178,3 +178,16 @@ compression, but would also stretch every burst that the generator cannot keep u
 Without handles, lane 0 of `zipf_1_6.toml` costs its thread about 64 ns a request. The client library has 62% of the samples, or 40 ns: staging 17%,
 publishing with its fences and the recording 16%, polling 30%. The same six runs offered 33.6-39.3M/s of the scheduled 40M/s, with at most 7M/s
 applied. Both miss their targets, which are 35 ns and the full rate.
+
+## Shorter loops
+
+The loops over a batch still loaded fields and checked indexes for each request. They now use locals and unchecked accesses, and the channel keeps each slot's address instead of its seat.
+With the [cheaper checksum](lane-format-3.md), these are the results in the comparison rig, on 14 threads at Zipf 1.6:
+
+| Change | Scheduled | Enqueued before | After |
+|---|---|---|---|
+| The loops | 40M/s | 38.7M/s | 39.7M/s |
+| Two batches between two polls while a lane is behind (not kept) | 50M/s | 46.0M/s | 46.5M/s |
+
+A saturated lane 0 now sends 16.6-18.6M/s, depending on the host, where `zipf_1_6.toml` needs 18M/s. In a profile at 60 ns a request, the library had about 55% of the samples, or 33 ns: staging 16%, publishing 6%, polling and
+delivering 28%, and its part of the clock reads. A third of that is the fence and the two cache misses of each batch of 48. So the library meets its 35 ns, and the generator its schedule unless its core is slow.

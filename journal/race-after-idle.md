@@ -58,6 +58,23 @@ So code and data are each necessary. These did not help:
 A scratch engine had been [removed once](idle-caches.md), because a dry run seemed to reach the same code. Making the dry run execute every statement with a count of 0 was the alternative. It would still
 miss the book's commit, and each later change of the round could break it unnoticed. The scratch engine only needs `serveLanes` not to be inlined, so that both engines share its machine code.
 
+## The book's work after a commit
+
+[Lazy links](lazy-links.md) moved work behind the commit, and did it at once whenever a batch was short, because that suggested spare time. In a race the batches are short, and there is none. Timers showed
+500-700 ns in each round for links, whose price levels are cold, and one maintenance run of 2.5 µs in each race. The book now takes the steps after an idle commit for a burst, and postpones both. Each variant had 250 races:
+
+| Variant | BUSY |
+|---|---|
+| Neither | 14%, and 19% with a long stall of the host |
+| Maintenance waits | 11% |
+| Links wait | 13%, of which about 8 points were a stall |
+| Both | 5.3% |
+
+## Wrong turns
+
+- Dry runs with large takers became long orders. That occupied the round thread, and two scenarios that wait for a long order took a dry run for it. A quantity of at most 8 gave the same BUSY share.
+- [Quiet rounds](flood-fairness.md#quiet-rounds) at first doubled the BUSY share of a race.
+
 ## What is left
 
-The aim of 5% is missed. The first rounds are still slower than warm ones, because makers, old targets and the price levels' last orders come from memory. About 1.5 points are host freezes.
+The aim of 5% is about reached in the rig on this host. The first rounds are still slower than warm ones, because makers and old targets come from memory. About 1.5 points are host freezes.

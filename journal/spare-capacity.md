@@ -43,3 +43,24 @@ I had expected the reserve to be too cautious, and it was too small: a lost roun
 The planner is now at a flat optimum. What is left at 10M/s needs shorter rounds.
 
 Moving the cutoff again after the sweep, to just before the oldest open request, was not built. It would gain one gap between arrivals, 100-200 ns, and cost a compare-and-set and a notification.
+
+Choosing the cutoff 300 or 600 ns earlier at the commit, and moving it to the planned age just after the next sweep, removes the variance of the time between two rounds. On the host of the next section it lost 6-8% of the goodput, and raised BUSY at 5M/s from 7.5% to 13%.
+
+## On another host
+
+An idle Zen 3 host ran 17 variants six times. The kept values gave 5.6-14.3% BUSY at 5M/s and 7.1-10.2M/s at 40M/s, and no variant was consistently better by more than a point or 2%.
+The spread is the host's: there, a busy second hardware thread on the round's core lowered the capacity of whole runs to about 4.5M/s, against 5.4M/s for 0.5.0. 5M/s was then an overload, which is the likely cause of the 20% against 13%.
+Stretching every stage by half in the rig showed how steep that is: 45-50% BUSY at 5M/s, whatever the planner's values.
+
+## The book's work after a commit
+
+[Lazy links](lazy-links.md) were made at once in batches of under 16 steps, which is nearly every batch at 5M/s and half of them at 10M/s. The time after a commit counts too:
+
+| Variant | BUSY at 1M/s | 5M/s | 10M/s |
+|---|---|---|---|
+| Links at once below 16 steps | 3.3% | 7.3% | 16.1% |
+| Below 6 | 3.0% | 6.8% | 12.4% |
+| Below 3 | 2.8% | 4.5% | 12.0% |
+| With that, and maintenance after at most 6 batches instead of 11 (kept) | 2.7% | 3.9% | 12.2% |
+
+The price is a backlog at 5M/s as at 40M/s: the first mass cancel or `fok` in a million orders links it, and can lose its round.

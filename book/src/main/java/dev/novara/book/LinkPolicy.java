@@ -9,7 +9,7 @@ import static dev.novara.book.Layout.RANK;
 /**
  * Decides in each commit how much of the backlog of {@link OrderLinker} is linked, and moves its
  * horizons. A step that needs the backlog links all of it, and can lose its round. So a backlog
- * grows only in long batches, and not soon after such a step.
+ * grows only under load and at the start of a burst, and not soon after such a step.
  */
 final class LinkPolicy {
   /**
@@ -22,13 +22,16 @@ final class LinkPolicy {
    *     quantity. It is moved back when half of that is no longer within it.
    */
   record Parameters(int minLazySteps, int eagerOrderCount, int reviewSteps, int horizonLeaves) {
-    static final Parameters DEFAULT = new Parameters(16, 1 << 20, 1024, 256);
+    static final Parameters DEFAULT = new Parameters(3, 1 << 20, 1024, 256);
   }
 
   /** A commit that reduces the backlog links this many records, and a multiple of its own. */
   private static final int CATCH_UP_BYTES = 16 * ORDER_BYTES;
 
   private static final int CATCH_UP_FACTOR = 4;
+
+  /** So many steps of a burst leave their links to the idle time after it. */
+  private static final int BURST_STEPS = 256;
 
   /** A review visits at most this many leaves in one commit. */
   private static final int LEAVES_PER_COMMIT = 12;
@@ -44,6 +47,7 @@ final class LinkPolicy {
   private final Parameters parameters;
 
   private int demandCount;
+  private int remainingBurstSteps;
   private long eagerEndPosition;
   private int unreviewedStepCount;
   private int reviewedSide;
@@ -76,6 +80,11 @@ final class LinkPolicy {
     reviewRank = NO_RANK;
   }
 
+  /** Takes the next steps for a burst, whose links would miss the caches. */
+  void expectBurst() {
+    remainingBurstSteps = BURST_STEPS;
+  }
+
   /** Follows the commit of {@code stepCount} steps with {@code orderBytes} of new records. */
   void linkOrders(int stepCount, long orderBytes) {
     long position = nursery.getCommittedPosition();
@@ -83,7 +92,10 @@ final class LinkPolicy {
       demandCount = linker.getDemandCount();
       eagerEndPosition = position + (long) parameters.eagerOrderCount() * ORDER_BYTES;
     }
-    if (stepCount < parameters.minLazySteps() || isExtending || position < eagerEndPosition) {
+    remainingBurstSteps = Math.max(remainingBurstSteps - stepCount, 0);
+    boolean hasSpareTime =
+        stepCount < parameters.minLazySteps() && (stepCount == 0 || remainingBurstSteps == 0);
+    if (hasSpareTime || isExtending || position < eagerEndPosition) {
       linker.linkBacklog(CATCH_UP_BYTES + CATCH_UP_FACTOR * orderBytes);
     }
     linker.queueNearOrders();

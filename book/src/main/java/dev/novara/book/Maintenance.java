@@ -24,7 +24,10 @@ final class Maintenance {
   private static final int LINES_PER_RUN = 40;
 
   /** A batch counts as at least this many steps, so that a light load has short pauses. */
-  private static final int MIN_BATCH_STEPS = 12;
+  private static final int MIN_BATCH_STEPS = 24;
+
+  /** The interval at the start of a burst. The size of the removal log limits it too. */
+  private static final int BURST_INTERVAL_STEPS = 1024;
 
   /** Room for a batch, and for the records that a wraparound skips. */
   private static final int MIN_FREE_BYTES = 2 * OrderBook.MAX_STEPS_PER_ROUND * ORDER_BYTES;
@@ -63,6 +66,11 @@ final class Maintenance {
     this.linker = linker;
     this.pages = pages;
     this.prefetcher = prefetcher;
+  }
+
+  /** Postpones the next run, which would miss the caches, to the end of a short burst. */
+  void expectBurst() {
+    intervalSteps = BURST_INTERVAL_STEPS;
   }
 
   /**

@@ -245,12 +245,22 @@ public final class OrderBook implements AutoCloseable {
     if (isComplete) {
       nursery.setStepOrder(nursery.getEndOrder());
     }
-    commit();
+    commitSteps();
     return isComplete;
   }
 
   /** Makes the steps since the last commit permanent. Without any, it does maintenance ahead. */
   public void commit() {
+    boolean isIdle = appliedCount == 0;
+    commitSteps();
+    // The caller has nothing to do, so its next steps are a burst. See journal/race-after-idle.md.
+    if (isIdle) {
+      linkPolicy.expectBurst();
+      maintenance.expectBurst();
+    }
+  }
+
+  private void commitSteps() {
     long orderBytes = nursery.getEndOrder() - nursery.getFirstOrder();
     nursery.commit();
     removals.commit();
