@@ -70,6 +70,17 @@ miss the book's commit, and each later change of the round could break it unnoti
 | Links wait | 13%, of which about 8 points were a stall |
 | Both | 5.3% |
 
+## Makers
+
+Whole runs still got 18-25%. Their mid price drifts while the book stays as it is, so a third to a half of the rounds trade. Those batches took 0.9 µs in the median and 2 µs at the 90th percentile,
+against 0.15 and 0.5 µs for the others, and 11% of them lost. A taker follows a queue's links, so each cold maker is a serial miss. The idle sequencer now walks the first orders of each side. These variants took turns of 67 ms in one whole run of 450 races:
+
+| Nodes walked on each side | BUSY |
+|---|---|
+| 0 | 38% |
+| 48 (kept) | 18% |
+| 128 | 19% |
+
 ## Wrong turns
 
 - Dry runs with large takers became long orders. That occupied the round thread, and two scenarios that wait for a long order took a dry run for it. A quantity of at most 8 gave the same BUSY share.
@@ -77,4 +88,4 @@ miss the book's commit, and each later change of the round could break it unnoti
 
 ## What is left
 
-The aim of 5% is about reached in the rig on this host. The first rounds are still slower than warm ones, because makers and old targets come from memory. About 1.5 points are host freezes.
+The aim of 5% is about reached in the rig, whose price does not drift, and missed in whole runs. Rounds that trade are still slower than warm ones. About 1.5 points are host freezes.

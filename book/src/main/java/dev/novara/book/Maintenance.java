@@ -26,9 +26,6 @@ final class Maintenance {
   /** A batch counts as at least this many steps, so that a light load has short pauses. */
   private static final int MIN_BATCH_STEPS = 24;
 
-  /** The interval at the start of a burst. The size of the removal log limits it too. */
-  private static final int BURST_INTERVAL_STEPS = 1024;
-
   /** Room for a batch, and for the records that a wraparound skips. */
   private static final int MIN_FREE_BYTES = 2 * OrderBook.MAX_STEPS_PER_ROUND * ORDER_BYTES;
 
@@ -50,6 +47,7 @@ final class Maintenance {
 
   private int waitingStepCount;
   private int intervalSteps;
+  private int minBatchSteps;
 
   Maintenance(
       long base,
@@ -70,7 +68,8 @@ final class Maintenance {
 
   /** Postpones the next run, which would miss the caches, to the end of a short burst. */
   void expectBurst() {
-    intervalSteps = BURST_INTERVAL_STEPS;
+    intervalSteps = MAX_INTERVAL_STEPS;
+    minBatchSteps = 0;
   }
 
   /**
@@ -79,7 +78,7 @@ final class Maintenance {
    * @param mayMoveOrders false while a long order holds references to orders
    */
   void maintainIfDue(int stepCount, boolean mayMoveOrders) {
-    waitingStepCount += Math.max(stepCount, MIN_BATCH_STEPS);
+    waitingStepCount += Math.max(stepCount, minBatchSteps);
     long position = nursery.getPromotionPosition();
     long fullPosition = nursery.getCommittedPosition() - NURSERY_BYTES;
     if (stepCount == 0
@@ -96,6 +95,7 @@ final class Maintenance {
       intervalSteps =
           Math.min(MAX_INTERVAL_STEPS, waitingStepCount * LINES_PER_RUN / (lineCount + 1));
       waitingStepCount = 0;
+      minBatchSteps = MIN_BATCH_STEPS;
     }
   }
 

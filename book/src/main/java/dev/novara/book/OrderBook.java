@@ -96,8 +96,8 @@ public final class OrderBook implements AutoCloseable {
     var table = new OrderTable(base, capacity);
     pages = new PricePages(base, layout, capacity);
     var prefetcher = new Prefetcher(base);
-    warmer = new YoungMemoryWarmer(base);
     search = new OrderSearch(base);
+    warmer = new YoungMemoryWarmer(base, search);
     nursery = new Nursery(base);
     removals = new RemovalLog(base);
     linker = new OrderLinker(base, nursery, table, removals, search, pages, prefetcher);
@@ -349,6 +349,7 @@ public final class OrderBook implements AutoCloseable {
   /** Loads a few of the lines that the next requests probably need. It changes nothing. */
   public void warmCaches() {
     warmer.loadNextLines(nursery.getCommittedPosition());
+    warmer.loadBestOrders(committedStep);
   }
 
   public int getRestingOrderCount() {

@@ -99,10 +99,29 @@ class OrderBookShapeTest {
         for (int count = 0; count < clusterSize; count++) {
           driver.applyLimit(0, SELL, 1 + index * priceStride, 1);
         }
+        // A commit without steps runs the maintenance, which splits the cluster's leaf.
+        driver.book.commit();
         driver.applyLimit(1, BUY, 1 + index * priceStride, clusterSize);
       }
       assertThat(driver.book.getRestingOrderCount()).isZero();
       assertThat(driver.book.getPageCount()).isBetween(1, 100);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10, 200})
+  void warmingTheCachesChangesNothing(int orderCount) {
+    try (var driver = new BookDriver(200)) {
+      for (int index = 0; index < orderCount; index++) {
+        driver.applyLimit(0, SELL, 1 + index / 3 * 4099, 1);
+      }
+      long hash = driver.book.computeStateHash();
+
+      for (int count = 0; count < 1000; count++) {
+        driver.book.warmCaches();
+      }
+
+      assertThat(driver.book.computeStateHash()).isEqualTo(hash);
     }
   }
 
