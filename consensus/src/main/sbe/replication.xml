@@ -78,6 +78,7 @@
     <field name="fencingToken" id="20" type="int64"/>
     <field name="syncedFencingToken" id="21" type="int64"/>
     <field name="clockNanos" id="22" type="int64"/>
+    <field name="snapshotStep" id="23" type="int64"/>
   </sbe:message>
   <sbe:message name="ReplicaIds" id="40">
     <field name="ids" id="1" type="replicaIds"/>

@@ -149,6 +149,13 @@ final class DiskVoterStorage implements VoterStorage {
   }
 
   @Override
+  public long getSnapshotStep() {
+    return Math.max(
+        directory.getRecoveredSnapshot().position().lastStep(),
+        directory.getSnapshots().getNewestWrittenPrefix().position().lastStep());
+  }
+
+  @Override
   public int getStoredPromise() {
     return storedPromise;
   }

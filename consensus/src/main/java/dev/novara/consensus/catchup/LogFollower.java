@@ -45,6 +45,12 @@ public final class LogFollower implements LogFetcher.Listener {
   /** The rebuilds of the book, also from nothing, since the log was last current. */
   private int snapshotCount;
 
+  /** Whether the next request is the first one for an empty book. */
+  private boolean isRebuildDue = true;
+
+  /** Until then, a standby that rebuilds its book moves to a replica with a newer snapshot. */
+  private long sourceChoiceEndNanos;
+
   private int sourceIndex;
   private long nextRequestNanos;
   private long progressNanos;
@@ -75,6 +81,7 @@ public final class LogFollower implements LogFetcher.Listener {
     nextRequestNanos = nowNanos;
     sourceCheckNanos = nowNanos;
     lagCheckNanos = nowNanos;
+    sourceChoiceEndNanos = nowNanos;
   }
 
   public LogFetcher getFetcher() {
@@ -182,6 +189,9 @@ public final class LogFollower implements LogFetcher.Listener {
         discardAfter(commonIndex, log.getFinalHistory(), log.getFinalStep());
       }
     }
+    if (adopted == null && nowNanos - sourceChoiceEndNanos < 0) {
+      selectNewestSnapshot(nowNanos);
+    }
     if (fetcher.getSource() != null && !isSourceUseful(nowNanos)) {
       fetcher.cancel();
       sourceIndex = (sourceIndex + 1) % sessions.length;
@@ -204,6 +214,23 @@ public final class LogFollower implements LogFetcher.Listener {
       long lastKeptStep = Math.min(targetStep, tail.getHistory().findLastCommonStep(targetHistory));
       log.restartAfter(BookSnapshot.INITIAL);
       log.revokeStepsAfter(lastKeptStep);
+      isRebuildDue = true;
+    }
+  }
+
+  /**
+   * The replicas take their snapshots in turns, and a deep book replays the difference slowly. The
+   * first request does not wait for all connections, so the choice is corrected afterwards.
+   */
+  private void selectNewestSnapshot(long nowNanos) {
+    for (ReplicaSession session : sessions) {
+      long expectedStep = Math.max(tail.getLastStep(), getSource().getSnapshotStep());
+      if (session.getSnapshotStep() - expectedStep > settings.getSnapshotCostSteps()
+          && session.isPresent(nowNanos)
+          && canSupply(session)) {
+        fetcher.cancel();
+        sourceIndex = session.getReplicaIndex();
+      }
     }
   }
 
@@ -246,6 +273,10 @@ public final class LogFollower implements LogFetcher.Listener {
       if (connection != null && sessions[index].isPresent(nowNanos) && canSupply(sessions[index])) {
         sourceIndex = index;
         responseDueNanos = nowNanos;
+        if (isRebuildDue) {
+          isRebuildDue = false;
+          sourceChoiceEndNanos = nowNanos + settings.getProgressTimeoutNanos();
+        }
         long lagSteps =
             (adopted == null ? log.getFinalStep() : adopted.lastStep()) - tail.getLastStep();
         fetcher.requestBlocks(

@@ -68,6 +68,7 @@ public final class ReplicaSession {
   private boolean isCountedAsEmpty;
   private long bootId;
   private long damagedBlockIndex;
+  private long snapshotStep;
   private long storedFinalBlockIndex;
   private long lastBlockIndex;
   private long lastStep;
@@ -230,6 +231,7 @@ public final class ReplicaSession {
     }
     bootId = status.bootId();
     damagedBlockIndex = status.damagedBlockIndex();
+    snapshotStep = status.snapshotStep();
     timeoutFactor =
         Math.max(1, (double) status.electionTimeoutNanos() / settings.electionTimeoutNanos());
     storedFinalBlockIndex = status.storedFinalBlockIndex();
@@ -303,6 +305,11 @@ public final class ReplicaSession {
   /** Returns whether the replica has started from a snapshot, and still lacks earlier blocks. */
   public boolean isBackfilling() {
     return damagedBlockIndex < 0;
+  }
+
+  /** Returns the last step of the replica's newest snapshot, or 0. */
+  public long getSnapshotStep() {
+    return snapshotStep;
   }
 
   public long getBootId() {

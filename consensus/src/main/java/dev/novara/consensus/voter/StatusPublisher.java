@@ -141,6 +141,7 @@ final class StatusPublisher {
         .storedFinalBlockIndex(voter.getStoredFinalBlockIndex())
         .electionTimeoutNanos(settings.electionTimeoutNanos())
         .damagedBlockIndex(damagedIndex > 0 ? damagedIndex : -storage.getSkippedBlockIndex())
+        .snapshotStep(storage.getSnapshotStep())
         .fencingToken(sentTokens.highest())
         .syncedFencingToken(sentTokens.synced())
         .verified(toFlag(voter.isVerified()));

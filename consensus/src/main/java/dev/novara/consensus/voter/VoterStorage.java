@@ -22,6 +22,11 @@ public interface VoterStorage {
   /** Returns whether a stored snapshot has a block that {@code history} lacks. */
   boolean hasSnapshotOutside(EpochHistory history);
 
+  /** Returns the last step of the newest stored snapshot, or 0. */
+  default long getSnapshotStep() {
+    return 0;
+  }
+
   int getStoredPromise();
 
   /** Returns the durable flag of a replica that lost state and has not caught up since. */
