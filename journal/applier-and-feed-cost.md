@@ -52,3 +52,18 @@ The steal time was about 0.1%, but the CPUs' speed varied by half between runs. 
 | With `MinInlineFrequencyRatio=0` | 7.6M/s | 10-13 | 14-1,040 | Yes |
 | With inlining, the array of headers and the first prefetch | 7.5M/s | 10-13 | 20-1,343 | Yes |
 | The final server, and the larger ring; a slow period, in which the applier took 110 ns a step | 6.4M/s | 11-23 | 36-325 | None in the profile |
+| The same, with lazy links in the book | 7.6M/s | 11 | 18-197 | Not profiled |
+
+So the lag no longer grows at 7.6M/s, but the goal of 50 ms at 10M/s is not shown: the generator could not offer that rate beside the subscribers.
+
+## 40M steps/s
+
+| Stage | Measured | Carries 40M/s |
+|---|---|---|
+| Encoding without fills, replication and five flushes (`ReplicationBenchmark`, six runs without zeroed files) | 40.0, 39.9, 39.5, 39.9, 38.2 and 35.4M/s, with a finality p99 of 5.4, 3.5, 4.1, 4.7, 13.4 and 6.1 ms | Only just |
+| The encoder with fills (`EncoderBenchmark`, one run) | 36 ns a step; 29-40 from p10 to p90. A quarter is the copy from the step queue, and a half the columns. | No; an earlier run on a quiet host had 23-25 ns |
+| A standby's decoder | 13-17 ns | Yes |
+| A standby's book | 29-38 ns | No |
+| A replica's applier without records | 43-60 ns | No. It lags in a burst, and its replica still votes. |
+
+Decoding on a second thread would bring a replica to the book's rate. I did not build it, because the book alone misses 25 ns, and the round applies about 10M/s.

@@ -64,3 +64,25 @@ A load that stays above that rate uses the files up, and is then flushed into ne
 | Zeroed | 0.5 ms | 1.1 | 1.8 | 5.5 |
 | New | 0.5 ms | 1.8 | 3.1 | 7.7 |
 | Zeroed | 1 ms | 1.2 | 2.6 | 7.0 |
+
+These are all whole runs with bursts of the open, on 20 CPUs, in their order. Builds kept the other 12 CPUs at a load of 30-200, and used the same disk. The mean flush covers the whole run.
+
+| Files | Fault | Steal time | Applied, M/s | Mean flush, ms | p50, ms | p99, ms | Late notices |
+|---|---|---|---|---|---|---|---|
+| New | A paused sequencer | 0.03% | 9.8 | 0.74 | 2.1 | 4.7 | 0.64% |
+| New | A killed sequencer | 0.16% | 4.3 | 0.77 | 2.0 | 5.6 | 0.50% |
+| Tmpfs, new | None | 0.03% | 9.2 | 0.08 | 1.2 | 1.7 | 0 |
+| New | A pause and a kill | 0.08% | 6.2 | 0.73 | 2.1 | 4.0 | 0.18% |
+| Zeroed | A pause and a kill | 0.03% | 9.6 | 0.38 | 1.4 | 2.9 | 0.35% |
+| Zeroed | Three pauses and a kill; [a stall of 950 ms](failover.md#an-outage-that-the-benchmark-caused) | 1.0% | 2.6 | 1.02 | 1.9 | 971 | 10% |
+| New, without the real-time limiter | Three pauses | 0.05% | 9.7 | 0.56 | 1.6 | 2.4 | 0.11% |
+| Zeroed | A paused and a slow replica | 0.02% | 10.1 | 0.67 | 1.7 | 9.0 | 0.67% |
+| Tmpfs, zeroed | Two paused replicas; an unpinned monitor ran | 0.07% | 10.5 | 0.09 | 1.2 | 6.6 | 0.026% |
+| Zeroed | None; the same monitor ran | 0.13% | 3.1 | 0.59 | 2.8 | 20.2 | 3.3% |
+| Zeroed | Three pauses and a kill | 0.13% | 9.1 | 0.51 | 1.7 | 5.7 | 0.31% |
+| Zeroed | None | 0.20% | 11.2 | 0.56 | 1.8 | 9.2 | 0.87% |
+| Tmpfs, zeroed | Two paused replicas | 0.04% | 12.5 | 0.06 | 1.0 | 1.8 | 0.030% |
+
+The zeroed files shorten the usual flush and the median. They show no gain in the p99 or in late notices on this busy host, so the targets of 3 ms and 0.01% are not met here.
+The cost of writing the zeros is unresolved too. At 0.3M steps/s, in turns, the p99 was 4.1, 15.4, 3.2 and 2.9 ms without it, and 12.3, 10.2 and 4.0 ms with it.
+The seal interval stays at 1 ms: a shorter one doubles the flushes of a light load, and gained in only one run.

@@ -178,3 +178,21 @@ The wait for a stopped process was half of what remained. It is now 3 ms instead
 
 In the pause of 687 ms, the flushes of all replicas had stalled for 950 ms. That is the time after which the kernel runs a normal thread behind a real-time one. That build's limiter
 still had the priority of the threads that it limits, which is the likely cause. In the one of 14.8 ms, the fetch of two blocks took 5 ms, and I did not find why.
+A later run without the marks had 14.4, 8.8 and 7.6 ms after pauses, and 3.0 ms after a kill. In the slowest, the first of its cluster, the grants and confirmations took 7.5 ms. A kill at 3M/s beside prunes took 10.7 ms.
+
+## A restart with 10M orders
+
+At 1.6M steps/s, a killed sequencer could take over again after about 13 s. It had no useful snapshot, and replayed 36M steps. The goal of 4 s is out of reach for this design, as the parts show. They were timed on one thread:
+
+| Part | Seconds |
+|---|---|
+| The copy of the book for a snapshot, mostly page faults | 1.8 |
+| Encoding the orders; the firms' lists | 2.7; 3.1 |
+| Writing 275 MB in paced chunks, by calculation | 5.4 |
+| Loading it | 1.8 |
+| Applying 10M steps | 2.0 |
+
+Any snapshot is thus 13 s old when it is complete, and each second of a load of 2M/s costs 0.4 s of replay. A raw image of the book's memory would avoid the encoding and the load, but is three times as large, and its offsets could not be checked.
+
+One part was avoidable. The replicas take their snapshots in turns, 12 s apart, and a standby took that of whichever replica it asked, which is up to 60 s old. The status now has the snapshot's step, and a starting standby moves to the newest one.
+Waiting for all statuses before the first request would have delayed every start while a replica is down. That change has a test, but was not measured in a whole run, which needs more than a minute of load.

@@ -34,3 +34,8 @@ At 241 ns, 16 cores would need 2.5 minutes for the trades of 10 billion steps. T
 
 One thread took 120 ns of wall time for a step, against 360-480 ns on another day. Three changes share that gain, and were not timed apart: the generational book, no step records for `trades`, and a time format that calls
 `DateTimeFormatter` once in a second of the log instead of once in a round.
+
+## A longer log
+
+A generated log had 537M steps of the open's mix, 47.7M trades and 16 snapshots, on a tmpfs. On 16 CPUs, `trades` wrote its 4.8 GB into `wc -c` in 10.4 s, with 186 ns of CPU time for a step. That extrapolates to 3.2 minutes for 10 billion steps.
+Into plain `wc`, which counts words, it took 28 s. The rows then had no account or ClOrdID columns.
