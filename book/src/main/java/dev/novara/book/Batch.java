@@ -240,12 +240,18 @@ final class Batch {
   private void applyGeneralStep(long record, long stepNumber) {
     long order = getOrderOfStep(record);
     nursery.setStepOrder(order);
-    if (!rules.tryApplyTaker(record, stepNumber)) {
-      applyAnyStep(record, stepNumber, order);
+    boolean hasOrder = order != getOrderOfStep(record + RECORD_BYTES);
+    boolean isCounted = hasOrder && store.withdrawOrder(order);
+    boolean isApplied =
+        hasOrder
+            ? !isCounted && rules.tryRestOrder(record, order)
+            : rules.tryApplyTaker(record, stepNumber);
+    if (!isApplied) {
+      applyAnyStep(record, stepNumber, order, isCounted);
     }
   }
 
-  private void applyAnyStep(long record, long stepNumber, long order) {
+  private void applyAnyStep(long record, long stepNumber, long order, boolean isCounted) {
     long target = NULL;
     if (StepRecords.getRemoveItem(record) != StepRecords.getRemoveItem(record + RECORD_BYTES)) {
       target = resolveTarget(record);
@@ -253,8 +259,7 @@ final class Batch {
       // Its id is rejected, but the logged step depends on its target.
       target = selectIfLive(findTarget(record));
     }
-    boolean isCounted =
-        order != getOrderOfStep(record + RECORD_BYTES) && store.withdrawOrder(order);
+
     rules.applyStep(record, stepNumber, target, order, isCounted);
   }
 

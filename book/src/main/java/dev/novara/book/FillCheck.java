@@ -26,7 +26,7 @@ final class FillCheck {
   private static final int TOP_HEIGHT = 4;
 
   private final OrderSearch search;
-  private final long[] totals = new long[DIGIT_MASK + 1];
+  private final RangeTotals totals;
 
   private int firm;
   private int makerSide;
@@ -48,7 +48,8 @@ final class FillCheck {
   private long otherFirmsQuantity;
   private Verdict verdict = Verdict.KILL;
 
-  FillCheck(OrderSearch search) {
+  FillCheck(OrderSearch search, RangeTotals totals) {
+    this.totals = totals;
     this.search = search;
   }
 
@@ -111,14 +112,15 @@ final class FillCheck {
       firstKey = lastKey & ~DIGIT_MASK;
       endKey = firstKey;
     }
-    search.copyTotals(makerSide, height * DIGIT_BITS, firstKey, lastKey, totals);
+    long keyBits = totals.readTotals(makerSide, height * DIGIT_BITS, firstKey, lastKey);
     long sufficientQuantity = excludesOwnOrders ? Long.MAX_VALUE : requiredQuantity;
     int readCount = 0;
-    for (long key = firstKey; key <= lastKey && rangeQuantity < sufficientQuantity; key++) {
-      long total = totals[(int) key & DIGIT_MASK];
-      rangeQuantity += total;
-      readCount += Long.signum(total);
+    long quantity = rangeQuantity;
+    for (; keyBits != 0 && quantity < sufficientQuantity; keyBits &= keyBits - 1) {
+      quantity += totals.getTotal(Long.numberOfTrailingZeros(keyBits));
+      readCount++;
     }
+    rangeQuantity = quantity;
     return 1 + readCount / TOTALS_PER_WORK_UNIT;
   }
 

@@ -53,8 +53,10 @@ final class Matcher {
   private int tradedQuantity;
   private int workUnits;
 
-  /** In a close: the next order of {@link #firm} to visit, or NULL after its last. */
-  private long closeCursor;
+  /**
+   * In a mass cancel or a close: the next order of {@link #firm} to visit, or NULL after its last.
+   */
+  private long firmCursor;
 
   Matcher(
       long base,
@@ -71,7 +73,7 @@ final class Matcher {
     this.events = events;
     this.base = base;
     this.band = band;
-    fillCheck = new FillCheck(search);
+    fillCheck = new FillCheck(search, new RangeTotals(base));
   }
 
   boolean isPending() {
@@ -81,6 +83,10 @@ final class Matcher {
   /** Returns the units of work of all steps so far, modulo 2^32. */
   int getWorkUnits() {
     return workUnits;
+  }
+
+  boolean isBookFull() {
+    return store.getOrderCount() >= capacity;
   }
 
   int getTradedQuantity() {
@@ -110,9 +116,7 @@ final class Matcher {
     long maker = selectIfCrossed(bestOrder);
     if (maker == NULL) {
       // An order that crosses needs no such check: it has a remainder only after removing a maker.
-      return restingOrder != NULL && store.getOrderCount() >= capacity
-          ? ResultCode.BOOK_FULL
-          : finishOrder();
+      return restingOrder != NULL && isBookFull() ? ResultCode.BOOK_FULL : finishOrder();
     }
     if (type == OrderType.POST_ONLY) {
       return ResultCode.WOULD_CROSS;
@@ -132,6 +136,7 @@ final class Matcher {
   int startMassCancel(long step, int firm, long orderId) {
     setRequest(step, firm, orderId);
     linker.requireAllLinks();
+    firmCursor = search.findFirstOfFirm(firm);
     return cancelFirmOrders();
   }
 
@@ -139,7 +144,7 @@ final class Matcher {
   int startClose(long step) {
     setRequest(step, 0, 0);
     linker.requireAllLinks();
-    closeCursor = search.findFirstOfFirm(firm);
+    firmCursor = search.findFirstOfFirm(firm);
     return expireDayOrders();
   }
 
@@ -225,27 +230,26 @@ final class Matcher {
   }
 
   private int cancelFirmOrders() {
-    long order = search.findFirstOfFirm(firm);
-    for (int budget = WORK_BUDGET; order != NULL; budget--) {
+    for (int budget = WORK_BUDGET; firmCursor != NULL; budget--) {
       if (budget == 0) {
         return suspend(Phase.CANCELING);
       }
-      cancelMaker(order);
-      order = search.findNextOfFirm(order);
+      cancelMaker(firmCursor);
+      firmCursor = search.findNextOfFirm(firmCursor);
     }
     return ResultCode.ACCEPTED;
   }
 
   private int expireDayOrders() {
     for (int budget = WORK_BUDGET; budget > 0; budget--) {
-      long order = closeCursor;
+      long order = firmCursor;
       if (order != NULL) {
         if (search.getDayFlag(order) != 0) {
           cancelMaker(order);
         }
-        closeCursor = search.findNextOfFirm(order);
+        firmCursor = search.findNextOfFirm(order);
       } else if (++firm < Limits.MAX_FIRMS) {
-        closeCursor = search.findFirstOfFirm(firm);
+        firmCursor = search.findFirstOfFirm(firm);
       } else {
         firm = EventBatch.NO_FIRM;
         return ResultCode.ACCEPTED;

@@ -245,14 +245,14 @@ public final class OrderBook implements AutoCloseable {
     if (isComplete) {
       nursery.setStepOrder(nursery.getEndOrder());
     }
-    commitSteps();
+    commitSteps(1);
     return isComplete;
   }
 
   /** Makes the steps since the last commit permanent. Without any, it does maintenance ahead. */
   public void commit() {
     boolean isIdle = appliedCount == 0;
-    commitSteps();
+    commitSteps(appliedCount);
     // The caller has nothing to do, so its next steps are a burst. See journal/race-after-idle.md.
     if (isIdle) {
       linkPolicy.expectBurst();
@@ -260,14 +260,15 @@ public final class OrderBook implements AutoCloseable {
     }
   }
 
-  private void commitSteps() {
+  /** {@code stepCount} paces the maintenance, for which a part of a long order counts as one. */
+  private void commitSteps(int stepCount) {
     long orderBytes = nursery.getEndOrder() - nursery.getFirstOrder();
     nursery.commit();
     removals.commit();
     controls.commit();
     passiveLimits.commit();
-    linkPolicy.linkOrders(appliedCount, orderBytes);
-    maintenance.maintainIfDue(appliedCount, !isPending());
+    linkPolicy.linkOrders(stepCount, orderBytes);
+    maintenance.maintainIfDue(stepCount, !isPending());
     committedStep += appliedCount;
     appliedCount = 0;
   }

@@ -1,6 +1,5 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.Layout.FIRM_LINKS;
 import static dev.novara.book.Layout.LEAF;
@@ -9,20 +8,13 @@ import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.PREVIOUS;
 import static dev.novara.book.Layout.RANK;
 
-import java.util.Arrays;
-
 /**
  * Finds the live orders that {@link OrderLinker} has linked, by priority and by firm. It changes no
  * order, and has no state outside the book's memory.
  */
 final class OrderSearch {
-  private static final int MAX_ENTRIES_WITHOUT_FLUSH = 48;
 
   private final long base;
-
-  // For addPageTotals: the greatest span of an inner entry whose total it uses, and its budget.
-  private int innerTotalShift;
-  private int remainingEntryCount;
 
   OrderSearch(long base) {
     this.base = base;
@@ -125,84 +117,20 @@ final class OrderSearch {
     return findInFirmList(Orders.getNode(base, order) + FIRM_LINKS, NEXT);
   }
 
-  /**
-   * Sets {@code totals}, whose length is a power of two, to the quantities of {@code side} for the
-   * keys from {@code firstKey} to {@code lastKey}, modulo that length. A key is a price shifted
-   * right by {@code keyShift}.
-   */
-  void copyTotals(int side, int keyShift, long firstKey, long lastKey, long[] totals) {
-    long lowPriceRank = PriceTrie.toRank(firstKey << keyShift, side);
-    long highPriceRank = PriceTrie.toRank(((lastKey + 1) << keyShift) - 1, side);
-    long minRank = Math.min(lowPriceRank, highPriceRank);
-    long maxRank = Math.max(lowPriceRank, highPriceRank);
-    // Leaves are exact, so a range with few of them needs no flush of the inner entries' totals.
-    long root = PricePages.getRoot(side);
-    innerTotalShift = 0;
-    remainingEntryCount = keyShift == 0 ? Integer.MAX_VALUE : MAX_ENTRIES_WITHOUT_FLUSH;
-    Arrays.fill(totals, 0);
-    addPageTotals(root, PricePages.ROOT_SHIFT, 0, minRank, maxRank, keyShift, totals);
-    if (remainingEntryCount < 0) {
-      PriceTotals.runFlushPass(base, 0);
-      innerTotalShift = keyShift;
-      remainingEntryCount = Integer.MAX_VALUE;
-      Arrays.fill(totals, 0);
-      addPageTotals(root, PricePages.ROOT_SHIFT, 0, minRank, maxRank, keyShift, totals);
-    }
-  }
-
   /** Returns the quantity at the price of {@code order}. */
   long sumLevel(long order) {
     long leaf = getUnsignedInt(base, Orders.getNode(base, order) + LEAF);
     if (PriceTotals.hasSinglePrice(base, leaf)) {
       return PriceTotals.getQuantity(base, leaf);
     }
-    long[] total = new long[1];
-    addLeafTotals(leaf, getRank(order), getRank(order), 0, total);
-    return total[0];
-  }
-
-  /** Each entry of {@code page} spans {@code shift} bits, and its first starts at pageRank. */
-  private void addPageTotals(
-      long page,
-      int shift,
-      long pageRank,
-      long minRank,
-      long maxRank,
-      int keyShift,
-      long[] totals) {
-    int firstDigit = (int) (Math.max(0, minRank - pageRank) >>> shift);
-    int lastDigit = (int) Math.min(15, (maxRank - pageRank) >>> shift);
-    int mask =
-        getInt(base, PriceTrie.getHeader(base, page)) & -1 << firstDigit & ~(-2 << lastDigit);
-    for (; mask != 0 && --remainingEntryCount >= 0; mask &= mask - 1) {
-      long digit = Integer.numberOfTrailingZeros(mask);
-      long entry = page + digit * PriceTrie.ENTRY_BYTES;
-      long rank = pageRank + (digit << shift);
-      boolean isLeaf = PriceTrie.isLeaf(base, entry);
-      if (shift <= (isLeaf ? keyShift : innerTotalShift)) {
-        addToTotals(rank, PriceTotals.getQuantity(base, entry), keyShift, totals);
-      } else if (isLeaf) {
-        addLeafTotals(entry, minRank, maxRank, keyShift, totals);
-      } else {
-        long child = PriceTrie.getPage(base, entry);
-        addPageTotals(
-            child, shift - PriceTrie.DIGIT_BITS, rank, minRank, maxRank, keyShift, totals);
-      }
-    }
-  }
-
-  private void addLeafTotals(long leaf, long minRank, long maxRank, int keyShift, long[] totals) {
+    long quantity = 0;
     long node = getUnsignedInt(base, leaf + NEXT);
     for (; node != leaf; node = getUnsignedInt(base, node + NEXT)) {
-      long rank = getUnsignedInt(base, node + RANK);
-      if (rank >= minRank && rank <= maxRank) {
-        addToTotals(rank, Orders.getQuantityOfNode(base, node), keyShift, totals);
+      if (getUnsignedInt(base, node + RANK) == getRank(order)) {
+        quantity += Orders.getQuantityOfNode(base, node);
       }
     }
-  }
-
-  private static void addToTotals(long rank, long quantity, int keyShift, long[] totals) {
-    totals[(PriceTrie.toPrice((int) rank) >> keyShift) & (totals.length - 1)] += quantity;
+    return quantity;
   }
 
   private long findOrderFrom(long minRank) {

@@ -43,6 +43,9 @@ final class PassiveLimits {
 
   private long committedBounds;
 
+  /** The bounds from which the intervals were computed. */
+  private long intervalBounds;
+
   PassiveLimits(long base, VenueControls controls) {
     this.base = base;
     this.controls = controls;
@@ -88,15 +91,24 @@ final class PassiveLimits {
     return getBound(base, (int) (oppositeRank >>> 31)) <= oppositeRank;
   }
 
-  /** Makes {@code price} passive and returns true, unless it is beyond a limit or may cross. */
-  boolean tryExtendBound(int side, int price) {
+  /**
+   * Returns whether {@code price} is within all limits on prices, and certain to cross no order.
+   */
+  boolean canRest(int side, int price) {
+    int edge = sellEdge + ((buyEdge - sellEdge) & (side - 1));
     long rank = PriceTrie.toRank(price, side);
-    if (!containsPrice(base, VENUE_INTERVAL, price)
-        || PriceBand.isBeyond(side, price, side == BUY ? buyEdge : sellEdge)
-        || mayCross(rank)) {
+    return containsPrice(base, VENUE_INTERVAL, price)
+        && rank >= PriceTrie.toRank(edge, side)
+        && !mayCross(rank);
+  }
+
+  /** Makes {@code price} passive for the decoder and returns true, if an order can rest at it. */
+  boolean tryExtendBound(int side, int price) {
+    if (!canRest(side, price)) {
       return false;
     }
-    extendBound(rank);
+    extendBound(PriceTrie.toRank(price, side));
+    updateIntervals();
     return true;
   }
 
@@ -133,21 +145,22 @@ final class PassiveLimits {
     committedBounds = getLong(base, BOUNDS);
     if (staleEnd != 0 || isBandStale()) {
       copyLimits();
+    } else if (committedBounds != intervalBounds) {
+      updateIntervals();
     }
   }
 
   void rollBack() {
     putLong(base, BOUNDS, committedBounds);
-    updateIntervals();
     commit();
   }
 
   private void setBound(long rank) {
     putInt(base, BOUNDS + (rank >>> 31) * Integer.BYTES, rank);
-    updateIntervals();
   }
 
   private void updateIntervals() {
+    intervalBounds = getLong(base, BOUNDS);
     long maxBid = PriceTrie.toPrice((int) getBound(base, BUY));
     long minAsk = PriceTrie.toPrice((int) getBound(base, SELL));
     long maxBuyPrice = Math.min(Math.min(maxPrice, buyEdge), Math.min(maxBid, minAsk - 1));

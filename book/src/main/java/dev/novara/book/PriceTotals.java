@@ -52,6 +52,11 @@ final class PriceTotals {
     return Math.clamp(capacity / 64, 32, MAX_DIRTY_COUNT);
   }
 
+  static int getDirtyCount(long base) {
+    return ((getInt(base, DIRTY_TAIL) - getInt(base, DIRTY_HEAD)) & (RING_BYTES - 1))
+        / RING_ITEM_BYTES;
+  }
+
   static long packQuantity(long quantity) {
     return quantity << QUANTITY_SHIFT;
   }

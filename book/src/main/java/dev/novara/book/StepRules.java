@@ -107,6 +107,35 @@ final class StepRules {
     return true;
   }
 
+  /**
+   * Applies {@code record} and returns true if it is a new order that only a limit on counts can
+   * keep from resting, as most are in a full book. It is a shortcut of {@link #applyStep}.
+   *
+   * @param order the nursery record that the decoder has allocated for it, which is not counted
+   */
+  boolean tryRestOrder(long record, long order) {
+    long base = this.base;
+    int type = StepRecords.getType(record);
+    int firm = StepRecords.getFirm(record);
+    int side = Orders.getSide(base, order);
+    int price = StepRecords.getPrice(record);
+    int quantity = StepRecords.getQuantity(record);
+    if ((type != OrderType.LIMIT && type != OrderType.POST_ONLY)
+        || !passiveLimits.canRest(side, price)
+        || !FirmTable.admitsQuantity(base, FirmTable.getRecordOfFirm(firm), price, quantity)) {
+      return false;
+    }
+    int orderCount = store.getOrderCount();
+    int rejection = controls.checkCounts(firm, FirmTable.getOrderCount(base, firm), orderCount);
+    if (rejection != 0 || matcher.isBookFull()) {
+      StepRecords.setResultCode(record, rejection != 0 ? rejection : ResultCode.BOOK_FULL);
+    } else {
+      store.restOrder(
+          order, firm, Orders.getDayFlag(base, order), PriceTrie.toRank(price, side), quantity);
+    }
+    return true;
+  }
+
   /** Overwrites the input with the replace or cancel that is applied and logged in its stead. */
   private void resolveAmend(long record, long target) {
     long header = StepRecords.getHeader(record);

@@ -280,10 +280,13 @@ public final class VenueControls {
         : violatesPriceLimits(side, price, oppositePrice)) {
       return ResultCode.PRICE_BAND;
     }
-    if (type != OrderType.LIMIT && type != OrderType.POST_ONLY) {
-      return 0;
-    }
     // An order that would trade is checked too: its remainder could take its maker's capacity.
+    boolean canRest = type == OrderType.LIMIT || type == OrderType.POST_ONLY;
+    return canRest ? checkCounts(firm, firmOrderCount, bookOrderCount) : 0;
+  }
+
+  /** Returns 0, or the rejection of a new order that can rest by the counts of resting orders. */
+  int checkCounts(int firm, int firmOrderCount, int bookOrderCount) {
     if (firmOrderCount >= getMaxRestingOrders(firm)) {
       return ResultCode.RESTING_ORDER_LIMIT;
     }
