@@ -5,7 +5,7 @@
 With [lane format 3](lane-format-3.md), a round applied less than release 0.5.0, and half of its time was outside the book. The aim was to bring those stages to their roofline, with AVX2 as
 with AVX-512.
 
-**The changes gain about a fifth together. The rest of the time is two rounds of cache misses and about 120 instructions for each step, and every attempt to hide either lost.**
+**The changes gain about a tenth together with AVX-512. The rest of the time is two rounds of cache misses and about 120 instructions for each step, and every attempt to hide either lost.**
 
 ## Method
 
@@ -28,10 +28,13 @@ Times are ns in a round of 30-38 steps on Zen 5.
 | A pass without branches removes the expired requests first, so that the loop has one induction variable and no spills. The checksum is a weighted sum with immediate operands. | 285 | 245 | |
 | The cancel flags are copied with the tail, and shares are computed among the heavy lanes alone. | 150 | 75 | |
 | The clock is read after the slots' loads, so no request is staged that the round has no time for. That also removed the second staging after a preemption. | 225 for the engine's own code | 135 | |
-| All of the above, in turns of one run | 6.78M/s | 7.84M/s | +16% |
+| All of the above, in equal turns with the code before | 10.48M/s | 10.88M/s | +4% with AVX-512 |
 | The count of open requests uses only operations that AVX2 has. A conversion to a double replaces the count of leading zeros. | 130 with AVX2 | 50-75 | |
 | The sweep's loop is unrolled eight times. | | | +1.4%; +1.7% on Zen 3 |
 | The count of each lane's applied requests reads the lane with one load. | | | About +1.3% |
+| The planner has two averages of the time after a commit, with and without the [book's maintenance](generational-book.md), and asks the book which follows. | | | +1.9%; +1.3 to +1.8% on Zen 3; +1.5% at 10M/s |
+| With a bound of 20 µs, that time may exceed 1.5 µs. | | | +2.6% there |
+| With that bound, the list exceeds the capacity by a sixteenth instead of a quarter. The product allows 12 requests. | | | +1.7% there |
 
 The hot lane's client takes its tail line back within about 100 ns. A load of the flags directly after the sweep therefore still missed, and cost 70 ns.
 
@@ -53,7 +56,11 @@ changes the sum by 1.
 | Those lines written once after the commit, with each of four positions of the copy | -2.7 to -3.9% | +0.3 to -5.6% |
 | A queue of 2,048 or 8,192 steps instead of 65,536 | 0%; -0.5% | |
 | The lanes' applied requests counted in the loop of the responses | That loop grew by as much as the count had taken. | |
-| The notification before the clock read that follows the commit | 0% | |
+| The notification before the clock read that follows the commit | 0% | -1.1 to +0.7% |
+| A prediction instead of the clock read after the slots' loads; instead of the one before the commit | | -1.3 to -1.7%; -1.9 to -4.6% |
+| The slots loaded again before the responses | | -0.6 to -1.3% |
+| A second commit for a cutoff that is 450 ns older than planned, instead of 850 | | -0.8 to -1.8% |
+| `-XX:LoopUnrollLimit=0`; `-XX:-UseFPUForSpilling`; both, and no peeling or unswitching | | Within the 3% by which two loaded copies differ |
 | A window that is 400 ns longer; 300 or 600 ns shorter | -2.7%; -0.3%, -3.2% | |
 | A list of 1 or 1.6 times the capacity, instead of 1.25; a demand of 38 for each lane, instead of 8 | -0.8%, +0.3%; +0.3% | |
 | A fixed margin of -200, 0, 200 or 400 ns, which loses 7.6%, 4.2%, 2.1% or 1.0% of the rounds | -3.7%, -0.3%, +0.3%, -2.4% | |
@@ -66,6 +73,9 @@ Incorrect variants give bounds: 5% without the copy to the step queue, 1.3% with
   limits the rate. The queue's 18 lines cost the same wherever they are written.
 - I expected the queue's 2 MB to evict the book. Its size makes no difference, probably because the consumer takes each line out of the round's cache.
 - The vector checks seemed necessary, since the prototype lost 27% without vectors. With AVX-512 they took 80 ns less than the scalar ones, and their copy of the slots took 65 ns more.
+- Some engines of the experiments stayed at four steps a round. I suspected the new detection of floods. The cause was a predicted time that lay after the commit: a negative sample makes the planner's
+  average diverge. Two reads of a monotonic clock cannot give one.
+- The first stage seemed to gain 16%. In that run the earlier build had one turn in seven, and so started each with colder caches.
 - A helper method in a vector method made it allocate. Beyond 18,000 nodes C2 inlines only the JDK's own vector methods, whatever `CompileCommand` says.
 
 ## Late decisions

@@ -72,19 +72,24 @@ final class Maintenance {
     minBatchSteps = 0;
   }
 
+  /** Returns whether the interval ends with a batch of {@code stepCount} steps. */
+  boolean isDue(int stepCount) {
+    return stepCount == 0
+        || waitingStepCount + Math.max(stepCount, minBatchSteps) >= intervalSteps
+        || removals.getSizeBytes() >= MAX_INTERVAL_STEPS * ITEM_BYTES;
+  }
+
   /**
    * Follows the commit or the rollback of {@code stepCount} steps.
    *
    * @param mayMoveOrders false while a long order holds references to orders
    */
   void maintainIfDue(int stepCount, boolean mayMoveOrders) {
+    boolean isDue = isDue(stepCount);
     waitingStepCount += Math.max(stepCount, minBatchSteps);
     long position = nursery.getPromotionPosition();
     long fullPosition = nursery.getCommittedPosition() - NURSERY_BYTES;
-    if (stepCount == 0
-        || waitingStepCount >= intervalSteps
-        || removals.getSizeBytes() >= MAX_INTERVAL_STEPS * ITEM_BYTES
-        || position < fullPosition + MIN_FREE_BYTES) {
+    if (isDue || position < fullPosition + MIN_FREE_BYTES) {
       long idleEnd = Math.min(position + IDLE_SCAN_BYTES, fullPosition + IDLE_FREE_BYTES);
       long endPosition = Math.max(fullPosition + FREE_BYTES, stepCount == 0 ? idleEnd : 0);
       int lineCount =

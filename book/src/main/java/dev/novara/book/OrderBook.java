@@ -273,6 +273,11 @@ public final class OrderBook implements AutoCloseable {
     appliedCount = 0;
   }
 
+  /** Returns whether a batch is applied whose commit includes about 1 us of maintenance. */
+  public boolean isMaintenanceDue() {
+    return appliedCount > 0 && maintenance.isDue(appliedCount);
+  }
+
   /** Reverts the steps since the last commit, and removes their events. */
   public void rollback() {
     if (appliedCount == 0) {

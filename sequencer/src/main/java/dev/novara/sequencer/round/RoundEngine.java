@@ -281,6 +281,7 @@ public final class RoundEngine implements Agent {
       seatWriter.setHints(startNanos, shedCount == 0 ? SheddingCause.NONE : cause.getHint());
     }
     boolean isQuietRound = planner.isQuietRound();
+    planner.setMaintenance(book.isMaintenanceDue());
     long newCutoffNanos = planner.chooseCutoff(startNanos, endNanos);
     // The call is unconditional, so that it is compiled and cached before an overload.
     if (sweeper.hasNewRequests(newCutoffNanos > startNanos ? classifier.getQuietLanes() : 0)) {

@@ -47,7 +47,11 @@ final class RoundPlanner {
 
   private static final int MAX_MARGIN_INCREMENTS = 16;
 
-  private static final int MAX_FINISH_NANOS = 1500;
+  /** A longer time between two rounds is a sleep or a stall, whatever the bound. */
+  private static final int MAX_FINISH_NANOS = 8000;
+
+  /** About this many listed requests of a long round have expired. */
+  private static final int MAX_EXPIRED_COUNT = 12;
 
   /** The window is computed again after this many rounds, a power of two. */
   private static final int WINDOW_UPDATE_ROUNDS = 4;
@@ -58,6 +62,7 @@ final class RoundPlanner {
   private final int minReserveNanos;
   private final int minWindowNanos;
   private final int stallMarginNanos;
+  private final int maxFinishNanos;
   private final float marginIncrementNanos;
 
   private float loadNanos = 700;
@@ -74,6 +79,11 @@ final class RoundPlanner {
 
   /** The time from a round's last response to the next sweep. */
   private float finishNanos = 400;
+
+  /** The same time if it includes the book's maintenance. */
+  private float maintenanceFinishNanos = 400;
+
+  private boolean hasMaintenance;
 
   // The demand: this many requests arrive in this time.
   private float openCount;
@@ -94,6 +104,7 @@ final class RoundPlanner {
     minReserveNanos = commitAgeNanos / 12;
     minWindowNanos = commitAgeNanos / 7;
     stallMarginNanos = commitAgeNanos / 10;
+    maxFinishNanos = Math.min(commitAgeNanos / 8 * 3, MAX_FINISH_NANOS);
     marginIncrementNanos = commitAgeNanos / 128f;
     windowNanos = commitAgeNanos / 2;
   }
@@ -116,6 +127,11 @@ final class RoundPlanner {
     isQuietRound = false;
   }
 
+  /** Sets whether the book's maintenance follows the present round, and delays the next sweep. */
+  void setMaintenance(boolean isDue) {
+    hasMaintenance = isDue;
+  }
+
   /** Returns whether a cutoff of {@code ageNanos} should be moved before a round starts. */
   boolean isStalled(long ageNanos) {
     return ageNanos > getWindowNanos() + (isQuietRound ? QUIET_RESERVE_NANOS : stallMarginNanos);
@@ -135,7 +151,8 @@ final class RoundPlanner {
   /** Returns how many requests to read at a cutoff of {@code ageNanos}. Some will have expired. */
   int getListCapacity(long ageNanos) {
     int capacity = getStepCapacity(ageNanos + (long) loadNanos);
-    return Math.max(MIN_LIST_CAPACITY, isLossless ? capacity : capacity * 5 / 4);
+    int expiredCount = isLossless ? 0 : Math.min(capacity / 4, MAX_EXPIRED_COUNT);
+    return Math.max(MIN_LIST_CAPACITY, capacity + expiredCount);
   }
 
   /** Returns how many loaded requests can be committed in time at a cutoff of {@code ageNanos}. */
@@ -161,7 +178,7 @@ final class RoundPlanner {
    */
   long chooseCutoff(long sweepNanos, long respondedNanos) {
     long losslessNanos = Math.min(sweepNanos - visibilityNanos, respondedNanos - idleAgeNanos);
-    long requiredNanos = respondedNanos + (long) finishNanos - windowNanos;
+    long requiredNanos = respondedNanos + (long) predictFinishNanos() - windowNanos;
     long preferredNanos =
         Math.min(requiredNanos + VISIBILITY_RESERVE_NANOS, sweepNanos - MIN_VISIBILITY_NANOS);
     long cutoffNanos = Math.max(Math.max(losslessNanos, preferredNanos), requiredNanos);
@@ -173,7 +190,7 @@ final class RoundPlanner {
     isQuietRound = true;
     return Math.max(
         sweepNanos - MIN_VISIBILITY_NANOS,
-        respondedNanos + (long) finishNanos - getQuietWindowNanos());
+        respondedNanos + (long) predictFinishNanos() - getQuietWindowNanos());
   }
 
   /** Records a quiet round's time from its start to its commit. */
@@ -198,7 +215,12 @@ final class RoundPlanner {
 
   /** Records the time from a round's last response to the start of the next duty cycle. */
   void recordFinish(long sampleNanos) {
-    finishNanos += (Math.min(sampleNanos, MAX_FINISH_NANOS) + 1 - finishNanos) / 32;
+    float changeNanos = (Math.min(sampleNanos, maxFinishNanos) + 1 - predictFinishNanos()) / 32;
+    if (hasMaintenance) {
+      maintenanceFinishNanos += changeNanos;
+    } else {
+      finishNanos += changeNanos;
+    }
   }
 
   /** Records that {@code count} requests arrived in {@code intervalNanos}. */
@@ -221,6 +243,10 @@ final class RoundPlanner {
             : spareNanos / (1 + utilization);
     windowNanos = Math.max(minWindowNanos, (long) maxAgeNanos);
     stepsPerNano = 1 / stepNanos;
+  }
+
+  private float predictFinishNanos() {
+    return hasMaintenance ? maintenanceFinishNanos : finishNanos;
   }
 
   private long getQuietWindowNanos() {
