@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 /** Plans a benchmark, refuses one that cannot run, and provides its cluster and its files. */
 final class BenchLauncher {
   private static final int MAX_TIMELINE_INTERVALS = 100_000;
+  private static final double FIX_WARM_UP_RATE = 20_000;
 
   private Workload workload;
   private final RunOptions options;
@@ -48,7 +49,7 @@ final class BenchLauncher {
     this.options = options;
     this.progress = progress;
     faults = options.faults.stream().map(Fault::parseFault).toList();
-    if (options.via == Via.BINARY) {
+    if (options.via != Via.LANES) {
       NetworkPlan.checkRun(workload, faults);
     }
     resources = ResourcePlan.choosePlan(workload, options);
@@ -73,7 +74,7 @@ final class BenchLauncher {
     int boundNanos = getBoundNanos(ClusterConfig.DEFAULT_BOUND_NANOS);
     CpuLayout layout = CpuLayout.chooseForLocalCluster();
     NetworkPlan network =
-        options.via == Via.BINARY
+        options.via != Via.LANES
             ? NetworkPlan.choosePlan(layout.spareCpus(), workload.laneCount(), options)
             : null;
     CpuPlan cpus =
@@ -134,12 +135,13 @@ final class BenchLauncher {
   private Report runOnRunningCluster(Path configFile) throws IOException {
     ClusterConfig config = ClusterFile.read(configFile);
     checkVenue(configFile, config.venue());
-    if (options.via == Via.BINARY) {
-      NetworkPlan.checkCluster(config);
+    if (options.via != Via.LANES) {
+      NetworkPlan.checkCluster(config, options.via);
     } else if (config.getNetworkLaneMask() != 0) {
       int localLaneCount = config.listNetworkLanes().getFirst();
       if (localLaneCount == 0) {
-        throw new NovaraException("lane 0 belongs to a gateway, so the run needs --via binary");
+        throw new NovaraException(
+            "lane 0 belongs to a gateway, so the run needs --via binary or fix");
       }
       workload = workload.limitLanes(localLaneCount);
       progress.accept(
@@ -206,7 +208,7 @@ final class BenchLauncher {
   private RunPlan createPlan(CpuPlan cpus, int guardCount, int gatewayCount) {
     RunPlan plan =
         RunPlan.create(
-            options.via == Via.BINARY ? workload.splitByFirm() : workload,
+            options.via != Via.LANES ? workload.splitByFirm() : workload,
             cpus.idleMode(),
             options.getWarmUpMillis(),
             cpus.generatorCpus(),
@@ -218,12 +220,13 @@ final class BenchLauncher {
                 guardCount,
                 gatewayCount,
                 plan.countProcesses()));
-    return plan;
+    // An overload would leave a FIX gateway with a backlog at the first phase.
+    return options.via == Via.FIX ? plan.limitWarmUpRate(FIX_WARM_UP_RATE) : plan;
   }
 
   /** The response bound ends at the lane, so a round trip is late only after the finality bound. */
   private long getReportBoundNanos(int boundNanos, long finalityBoundNanos) {
-    return options.via == Via.BINARY ? finalityBoundNanos : boundNanos;
+    return options.via != Via.LANES ? finalityBoundNanos : boundNanos;
   }
 
   private int getBoundNanos(int defaultNanos) {

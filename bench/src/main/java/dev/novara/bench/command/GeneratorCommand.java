@@ -1,6 +1,7 @@
 package dev.novara.bench.command;
 
 import dev.novara.bench.Deadlines;
+import dev.novara.bench.load.FixLoadClient;
 import dev.novara.bench.load.GeneratorAgent;
 import dev.novara.bench.load.LaneDriver;
 import dev.novara.bench.load.LoadClient;
@@ -13,9 +14,11 @@ import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneListener;
 import dev.novara.client.RemoteClient;
+import dev.novara.client.RemoteConfig;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.client.remote.GatewayConnector;
 import dev.novara.cluster.command.ExtensionCommand;
 import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.RemoteConfigs;
@@ -27,6 +30,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -69,7 +73,8 @@ public final class GeneratorCommand implements ExtensionCommand {
             .toList();
     List<LaneDriver> drivers = driversByThread.stream().flatMap(List::stream).toList();
     waitUntilSettled(drivers);
-    if (isAdoptingOrders) {
+    // A FIX session cannot name the orders of other programs.
+    if (isAdoptingOrders && via != Via.FIX) {
       adoptOpenOrders(config, drivers);
     }
 
@@ -90,6 +95,9 @@ public final class GeneratorCommand implements ExtensionCommand {
 
   private List<LaneDriver> createDrivers(
       ClusterConfig config, RunDirectory directory, RunPlan plan, List<Integer> lanes) {
+    if (via == Via.FIX) {
+      return createFixDrivers(config, directory, plan, lanes);
+    }
     SessionGroup sessions = via == Via.BINARY ? new SessionGroup() : null;
     List<LaneDriver> drivers = new ArrayList<>();
     for (int lane : lanes) {
@@ -106,6 +114,26 @@ public final class GeneratorCommand implements ExtensionCommand {
                       ? openLane(config, directory, lane, listener, options)
                       : sessions.addSession(
                           RemoteClient.open(RemoteConfigs.read(config, lane), listener, options))));
+    }
+    return drivers;
+  }
+
+  private static List<LaneDriver> createFixDrivers(
+      ClusterConfig config, RunDirectory directory, RunPlan plan, List<Integer> firms) {
+    ClusterConfig.Gateway gateway = config.gateways().getFirst();
+    SSLContext tlsContext = GatewayConnector.createContext(gateway.directory().resolve("tls.crt"));
+    var sessions = new SessionGroup();
+    List<LaneDriver> drivers = new ArrayList<>();
+    for (int firm : firms) {
+      RemoteConfig remote = RemoteConfigs.read(config, firm, ClusterConfig.Gateway::port);
+      drivers.add(
+          new LaneDriver(
+              plan.workload(),
+              firm,
+              RecordingRing.openForWriting(directory.getLaneRecording(firm)),
+              (recorder, flow) ->
+                  new FixLoadClient(
+                      remote, tlsContext, gateway.symbol(), sessions, recorder, flow)));
     }
     return drivers;
   }

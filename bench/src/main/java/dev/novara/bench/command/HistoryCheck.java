@@ -53,6 +53,9 @@ final class HistoryCheck implements AutoCloseable {
     replayDigests =
         new HistoryDigests(
             setup.plan().workload().laneCount(), baseStep, setup.resources().expectedStepCount());
+    if (setup.options().via == Via.FIX) {
+      replayDigests.limitToFixReports();
+    }
     if (setup.cluster().processes() != null || areLogsReadable()) {
       List<Disk> disks =
           config.replicas().stream()

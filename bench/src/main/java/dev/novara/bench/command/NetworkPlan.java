@@ -7,7 +7,9 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.ingress.IngressShards;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,6 +31,9 @@ record NetworkPlan(
   private static final double GENERATOR_CPUS_PER_SHARD = 1.5;
 
   static NetworkPlan choosePlan(List<Integer> spareCpus, int laneCount, RunOptions options) {
+    if (options.via == Via.FIX) {
+      return chooseFixPlan(spareCpus, options);
+    }
     int cpusPerShard = 1 + options.gatewayCount;
     int fittingCount = (int) (spareCpus.size() / (cpusPerShard + GENERATOR_CPUS_PER_SHARD));
     int shardCount =
@@ -48,6 +53,20 @@ record NetworkPlan(
             spareCpus.subList(usedCount, spareCpus.size()));
   }
 
+  /** A FIX gateway has many threads, and needs more CPUs for a request than its client. */
+  private static NetworkPlan chooseFixPlan(List<Integer> spareCpus, RunOptions options) {
+    int shardCount = Objects.requireNonNullElse(options.ingressThreadCount, 1);
+    int firstGeneratorIndex = spareCpus.size() - Math.max(1, spareCpus.size() / 4);
+    return firstGeneratorIndex <= shardCount
+        ? new NetworkPlan(shardCount, options.gatewayCount, List.of(), List.of(), spareCpus)
+        : new NetworkPlan(
+            shardCount,
+            options.gatewayCount,
+            spareCpus.subList(0, shardCount),
+            spareCpus.subList(shardCount, firstGeneratorIndex),
+            spareCpus.subList(firstGeneratorIndex, spareCpus.size()));
+  }
+
   /** Refuses what only a client on a lane can do. */
   static void checkRun(Workload workload, List<Fault> faults) {
     if (!workload.faultyLanes().skewed().isEmpty()) {
@@ -62,12 +81,18 @@ record NetworkPlan(
     }
   }
 
-  /** Refuses a running cluster unless every firm can use the binary protocol at every gateway. */
-  static void checkCluster(ClusterConfig config) {
+  /** Refuses a running cluster unless every firm can use {@code via} at every gateway. */
+  static void checkCluster(ClusterConfig config, Via via) {
+    if (via == Via.FIX
+        && config.gateways().stream()
+            .anyMatch(gateway -> gateway.tickSize().compareTo(BigDecimal.ONE) != 0)) {
+      throw new NovaraException("--via fix needs a tick_size of 1");
+    }
     if (config.listNetworkLanes().size() < config.venue().laneCount()
-        || config.gateways().stream().anyMatch(gateway -> gateway.binaryPort() == 0)) {
+        || (via == Via.BINARY
+            && config.gateways().stream().anyMatch(gateway -> gateway.binaryPort() == 0))) {
       throw new NovaraException(
-          "--via binary needs gateways with a binary_port that serve all lanes, but they serve "
+          "--via needs gateways that serve all lanes, for binary with a binary_port, but they serve "
               + config.listNetworkLanes());
     }
   }

@@ -40,9 +40,9 @@ final class RunOptions {
 
   @Option(
       names = "--via",
-      paramLabel = "lanes|binary",
+      paramLabel = "lanes|binary|fix",
       description =
-          "The interface that takes the load. With binary, each firm has a session through a gateway. Default: lanes.")
+          "The interface that takes the load. With binary or fix, each firm has a session through a gateway. Default: lanes.")
   Via via = Via.LANES;
 
   @Option(
@@ -150,7 +150,7 @@ final class RunOptions {
   int getWarmUpMillis() {
     return warmUpMillis != null
         ? warmUpMillis
-        : (via == Via.BINARY ? BINARY_WARM_UP_MILLIS : BASE_WARM_UP_MILLIS)
+        : (via != Via.LANES ? BINARY_WARM_UP_MILLIS : BASE_WARM_UP_MILLIS)
             + WARM_UP_MILLIS_PER_PROCESS * clientProcessCount;
   }
 
@@ -166,7 +166,7 @@ final class RunOptions {
     if ((via == Via.LANES || configFile != null)
         && (gatewayCount != 1 || ingressThreadCount != null)) {
       throw new NovaraException(
-          "--gateways and --ingress-threads need --via binary and a fresh cluster");
+          "--gateways and --ingress-threads need --via binary or fix, and a fresh cluster");
     }
     checkRange("--sequencer-hosts", sequencerHostCount, 1, 2);
     if (configFile != null && sequencerHostCount != 1) {

@@ -3,6 +3,7 @@ package dev.novara.bench.command;
 /** The interface through which a benchmark sends its workload. */
 enum Via {
   LANES,
-  /** One session for each firm, through the gateways. */
-  BINARY
+  /** This and FIX have one session for each firm, through the gateways. */
+  BINARY,
+  FIX
 }

@@ -3,6 +3,7 @@ package dev.novara.bench.history;
 import dev.novara.bench.load.Fingerprints;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
@@ -19,6 +20,7 @@ public final class HistoryDigests {
   private final int[] laneByFirm;
   private final StepDigest[] results;
   private final StepDigest[] events;
+  private boolean isLimitedToFix;
   private final EventWords.Consumer eventConsumer = this::addEvent;
 
   /** Covers the steps after {@code baseStep}. {@code expectedStepCount} only sizes the windows. */
@@ -32,6 +34,11 @@ public final class HistoryDigests {
     laneByFirm = IntStream.range(0, Limits.MAX_FIRMS).map(firm -> firm % laneCount).toArray();
     results = createDigests(laneCount, baseStep, windowShift);
     events = createDigests(laneCount, baseStep, windowShift);
+  }
+
+  /** Digests only what FIX reports state: accepted requests and fills, without their epoch. */
+  public void limitToFixReports() {
+    isLimitedToFix = true;
   }
 
   /** Reports where these digests of the clients differ from {@code replayed}. */
@@ -65,7 +72,9 @@ public final class HistoryDigests {
     // No client has a response to the venue's own steps, or to the probe with the id 0 by which the
     // library recovers on a new lane directory.
     int type = StepBatch.unpackType(header);
-    if (type != OrderType.DISCONNECT_CANCEL
+    if (isLimitedToFix) {
+      addFixStep(step, header, id, targetId, priceQuantity, resultCode);
+    } else if (type != OrderType.DISCONNECT_CANCEL
         && type != OrderType.CONTROL
         && resultCode != ResultCode.INVALID_ID) {
       long fingerprint =
@@ -82,7 +91,30 @@ public final class HistoryDigests {
     }
   }
 
-  private void addEvent(long header, long step, long orderId, long priceQuantity) {
+  private void addFixStep(
+      long step, long header, long id, long targetId, long priceQuantity, int resultCode) {
+    int type = StepBatch.unpackType(header);
+    int price = (int) priceQuantity;
+    boolean isProbe =
+        type == OrderType.IOC
+            && price == Fingerprints.FIX_PROBE_PRICE
+            && (StepBatch.unpackFlags(header) & OrderFlags.SELL) == 0
+            && priceQuantity >>> Integer.SIZE == 1;
+    if (type <= OrderType.REPLACE && !isProbe && !ResultCode.isRejection(resultCode)) {
+      long fingerprint =
+          type < OrderType.CANCEL
+              ? Fingerprints.hashFixResult(id, price, (int) (priceQuantity >>> Integer.SIZE))
+              : Fingerprints.hashFixResult(type == OrderType.REPLACE ? id : targetId, 0, 0);
+      results[laneByFirm[StepBatch.unpackFirm(header)]].addItem(0, step, fingerprint);
+    }
+  }
+
+  private void addEvent(long eventHeader, long step, long orderId, long priceQuantity) {
+    int kind = EventWords.unpackKind(eventHeader);
+    if (isLimitedToFix && kind != EventWords.MAKER_FILL && kind != EventWords.TAKER_FILL) {
+      return;
+    }
+    long header = isLimitedToFix ? eventHeader & REQUEST_HEADER_MASK : eventHeader;
     events[laneByFirm[EventWords.unpackFirm(header)]].addItem(
         EventWords.unpackEpoch(header),
         step,

@@ -173,7 +173,7 @@ public final class LaneHistory {
     if (request != null) {
       request.isFinal = isFinal;
       unobservedOutcomes.add(request);
-      if (isFinal) {
+      if (isFinal && request.fingerprint != Fingerprints.NONE) {
         addFinalItem(resultDigest, request, resultDigest.getLastStep() + 1);
       }
     }

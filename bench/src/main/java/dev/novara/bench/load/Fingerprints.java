@@ -11,7 +11,21 @@ public final class Fingerprints {
   private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
   private static final long SIDE_MASK = StepBatch.packHeader(0, 0, OrderFlags.SELL);
 
+  /** Stands for a result that is not compared with the log. */
+  public static final long NONE = 0;
+
+  /** An IOC order to buy at this price ends a FIX session's run, and is no part of its load. */
+  public static final int FIX_PROBE_PRICE = 1;
+
   private Fingerprints() {}
+
+  /**
+   * Hashes what a FIX report states of an accepted request. A cancel or replace has only its
+   * order's resulting id.
+   */
+  public static long hashFixResult(long bookOrderId, int price, int quantity) {
+    return combineWords(combineWords(1, bookOrderId), StepBatch.packPriceQuantity(price, quantity));
+  }
 
   /** Hashes a request, whose unused fields must be 0, with its first response. */
   public static long hashResult(

@@ -14,6 +14,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.runtime.UncheckedArrays;
 import java.lang.invoke.VarHandle;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -45,6 +46,19 @@ public final class LaneDriver {
       int lane,
       RecordingRing ring,
       Function<LaneListener, LoadClient> clientFactory) {
+    this(
+        workload,
+        lane,
+        ring,
+        (recorder, flow) -> clientFactory.apply(new RecordingListener(recorder, flow)));
+  }
+
+  /** The client records its own results, and keeps the flow's live orders up to date. */
+  public LaneDriver(
+      Workload workload,
+      int lane,
+      RecordingRing ring,
+      BiFunction<LaneRecorder, OrderFlow, LoadClient> clientFactory) {
     this.workload = workload;
     this.lane = lane;
     flow = new OrderFlow(workload, lane);
@@ -53,7 +67,7 @@ public final class LaneDriver {
     Workload.FaultyLanes faultyLanes = workload.faultyLanes();
     isNeverReading = faultyLanes.neverReading().contains(lane);
     timedSkewNanos = faultyLanes.skewed().contains(lane) ? faultyLanes.skewMicros() * 1_000 : 0;
-    sender = clientFactory.apply(new RecordingListener(recorder, flow));
+    sender = clientFactory.apply(recorder, flow);
     client = sender.getOrderClient();
     recorder.recordAttach(client.getNextSequence());
   }

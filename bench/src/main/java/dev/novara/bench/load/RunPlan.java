@@ -22,7 +22,11 @@ import org.agrona.concurrent.IdleStrategy;
  * requests become final, and then the workload's phases.
  */
 public record RunPlan(
-    Workload workload, IdleMode idleMode, long warmUpMillis, List<ThreadPlan> threads) {
+    Workload workload,
+    IdleMode idleMode,
+    long warmUpMillis,
+    double maxWarmUpRate,
+    List<ThreadPlan> threads) {
   /** A lane costs its thread as much as this share of the traffic, for its polls and publishes. */
   private static final double LANE_WEIGHT = 0.015;
 
@@ -85,7 +89,12 @@ public record RunPlan(
             new ThreadPlan(index % processCount, cpus.get(cpuIndex), lanesByThread.get(index));
       }
     }
-    return new RunPlan(workload, idleMode, warmUpMillis, List.of(threads));
+    return new RunPlan(workload, idleMode, warmUpMillis, SPINNING_WARM_UP_RATE, List.of(threads));
+  }
+
+  /** Returns this plan with a warm-up of at most {@code rate}, and without its bursts. */
+  public RunPlan limitWarmUpRate(double rate) {
+    return new RunPlan(workload, idleMode, warmUpMillis, rate, threads);
   }
 
   /** Returns whether {@code thread} is pinned to the same CPU as another. */
@@ -110,9 +119,11 @@ public record RunPlan(
         : List.of(
             new Phase(
                 warmUpMillis,
-                isSpinning ? SPINNING_WARM_UP_RATE : SLEEPING_WARM_UP_RATE,
+                Math.min(maxWarmUpRate, isSpinning ? SPINNING_WARM_UP_RATE : SLEEPING_WARM_UP_RATE),
                 Arrivals.POISSON,
-                isSpinning ? createWarmUpBurst() : Burst.NONE,
+                isSpinning && maxWarmUpRate == SPINNING_WARM_UP_RATE
+                    ? createWarmUpBurst()
+                    : Burst.NONE,
                 Sweep.NONE));
   }
 

@@ -32,23 +32,55 @@ public final class SessionGroup {
 
   /** The thread must poll all sessions in turn. */
   public LoadClient addSession(RemoteClient client) {
-    var session = new Session(client, sessionCount++);
-    client.register(selector, session);
-    return session;
+    return new Session(client);
   }
 
-  private final class Session implements LoadClient {
+  /** Returns the handle of one more session, which is the attachment of its selection keys. */
+  Member addMember() {
+    return new Member(sessionCount++);
+  }
+
+  final class Member {
     /** A turn over all sessions can take long, so it looks for input after this many. */
     private static final int SESSIONS_PER_SELECTION = 64;
 
-    private final RemoteClient client;
     private final int index;
     private boolean hasInput;
     private long timerNanos;
 
-    Session(RemoteClient client, int index) {
-      this.client = client;
+    private Member(int index) {
       this.index = index;
+    }
+
+    Selector getSelector() {
+      return selector;
+    }
+
+    /** Returns whether the session has input or must check its timers. */
+    boolean takePoll(long nowNanos) {
+      if (index % SESSIONS_PER_SELECTION == 0) {
+        try {
+          selector.selectNow(key -> ((Member) key.attachment()).hasInput = true);
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
+      if (!hasInput && nowNanos - timerNanos < TIMER_INTERVAL_NANOS) {
+        return false;
+      }
+      hasInput = false;
+      timerNanos = nowNanos;
+      return true;
+    }
+  }
+
+  private final class Session implements LoadClient {
+    private final RemoteClient client;
+    private final Member member = addMember();
+
+    Session(RemoteClient client) {
+      this.client = client;
+      client.register(selector, member);
     }
 
     @Override
@@ -58,19 +90,7 @@ public final class SessionGroup {
 
     @Override
     public int poll(long nowNanos) {
-      if (index % SESSIONS_PER_SELECTION == 0) {
-        try {
-          selector.selectNow(key -> ((Session) key.attachment()).hasInput = true);
-        } catch (IOException exception) {
-          throw new UncheckedIOException(exception);
-        }
-      }
-      if (!hasInput && nowNanos - timerNanos < TIMER_INTERVAL_NANOS) {
-        return 0;
-      }
-      hasInput = false;
-      timerNanos = nowNanos;
-      return client.poll();
+      return member.takePoll(nowNanos) ? client.poll() : 0;
     }
 
     @Override

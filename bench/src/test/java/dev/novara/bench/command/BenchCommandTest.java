@@ -93,6 +93,21 @@ class BenchCommandTest {
   }
 
   @Test
+  void fixSessionsMoveToAnotherGatewayWithTheirHistory() throws IOException {
+    Files.writeString(workloadFile, WORKLOAD + PHASE.formatted(3000));
+
+    JsonNode report =
+        runBenchmark(
+            "--via=fix",
+            "--gateways=2",
+            "--rate-scale=0.2",
+            "--fault=kill:gateway1@500",
+            "--fault=kill:sequencer@1500");
+
+    assertThat(report.get("elections").asInt()).isPositive();
+  }
+
+  @Test
   void laneClientsRestartWithTheirHost() throws IOException {
     Files.writeString(workloadFile, WORKLOAD + PHASE.formatted(1000));
 

@@ -128,7 +128,9 @@ public final class GatewayConnector {
         throw new UnknownHostException("cannot resolve host " + address.getHostString());
       }
       socket.connect(latestAddress);
-      T value = exchange.run(socket, logOn(TlsStream.runHandshake(socket, createEngine(address))));
+      T value =
+          exchange.run(
+              socket, logOn(TlsStream.runHandshake(socket, createEngine(tlsContext, address))));
       success.complete(result.complete(value));
     } finally {
       success.complete(false);
@@ -169,7 +171,8 @@ public final class GatewayConnector {
     return reader.getTemplateId();
   }
 
-  private SSLEngine createEngine(InetSocketAddress address) {
+  /** Returns a client's engine that checks the name of {@code address}. */
+  public static SSLEngine createEngine(SSLContext tlsContext, InetSocketAddress address) {
     SSLEngine engine = tlsContext.createSSLEngine(address.getHostString(), address.getPort());
     engine.setUseClientMode(true);
     SSLParameters parameters = engine.getSSLParameters();
@@ -178,7 +181,8 @@ public final class GatewayConnector {
     return engine;
   }
 
-  private static SSLContext createContext(Path certificateFile) {
+  /** Returns a context that trusts only the certificates in {@code certificateFile}. */
+  public static SSLContext createContext(Path certificateFile) {
     try (InputStream input = Files.newInputStream(certificateFile)) {
       var keyStore = KeyStore.getInstance("PKCS12");
       keyStore.load(null, null);
