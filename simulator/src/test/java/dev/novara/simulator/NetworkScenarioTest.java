@@ -200,9 +200,12 @@ class NetworkScenarioTest {
       int cancelCount = remote.checkLog();
       firm.setPolling(false);
       cluster.waitUntil("the orders are canceled", () -> remote.checkLog() > cancelCount);
+      int bindCount = firm.getHistory().getBindCount();
       firm.setPolling(true);
       remote.waitForNewFinalResults();
-      cluster.waitUntil("the firm is bound", firm::isBound);
+      // isBound() stays true until the Unbound notice of the canceled session arrives.
+      cluster.waitUntil(
+          "the firm is bound again", () -> firm.getHistory().getBindCount() > bindCount);
     }
     remote.checkLog();
   }
