@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * remote firms overlap those of {@link SimulatedFaultInjector}.
  */
 final class NetworkSimulation {
+  /** From this seed on, the cluster is then lost, and its backup is restored twice. */
+  static final long FIRST_RESTORE_SEED = 1_000_000;
+
+  private static final int RESTORE_COUNT = 2;
   private static final long FAULT_PHASE_NANOS = 120 * MILLISECOND;
   private static final long MAX_FAULT_NANOS = 60 * MILLISECOND;
 
@@ -52,26 +56,44 @@ final class NetworkSimulation {
     while (hasRecords && profile.skipsShortLogs() && profile.maxBlockSteps() > 4) {
       profile = Profile.draw(random, profile.networkLaneCount());
     }
-    var environment = new Environment(new Scheduler(), random, profile, coverage, traceSink);
-    environment.trace(profile.toString());
+    BackupStore backups = seed >= FIRST_RESTORE_SEED ? new BackupStore() : null;
+    int runCount = 0;
+    do {
+      runCluster(
+          new Environment(new Scheduler(), random, profile, coverage, traceSink),
+          hasRecords,
+          backups);
+    } while (backups != null && backups.hasBackup() && runCount++ < RESTORE_COUNT);
+    return coverage;
+  }
+
+  /** Runs a new cluster, or one that is restored if {@code backups} has a backup. */
+  private static void runCluster(
+      Environment environment, boolean hasRecords, @Nullable BackupStore backups) {
+    environment.trace(environment.profile().toString());
     try (var cluster = new Cluster(environment)) {
+      if (backups != null && backups.hasBackup()) {
+        backups.restoreCluster(cluster);
+      }
       var simulation = new NetworkSimulation(cluster);
       if (hasRecords) {
         simulation.remote.enableRecords();
       }
-      simulation.run();
+      simulation.run(backups);
+      if (backups != null) {
+        backups.retireCluster(cluster);
+      }
     } catch (RuntimeException exception) {
       throw new Violation(Violation.Kind.EXCEPTION, exception.toString(), exception);
     }
-    return coverage;
   }
 
-  private void run() {
+  private void run(@Nullable BackupStore backups) {
     try {
       remote.waitForNewFinalResults();
       injectFault();
-      if (environment.drawChance(0.7)) {
-        new SimulatedFaultInjector(cluster, null).run(FAULT_PHASE_NANOS);
+      if (backups != null || environment.drawChance(0.7)) {
+        new SimulatedFaultInjector(cluster, backups).run(FAULT_PHASE_NANOS);
       } else {
         cluster.runFor(FAULT_PHASE_NANOS);
       }

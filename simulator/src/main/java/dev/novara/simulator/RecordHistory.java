@@ -40,6 +40,8 @@ final class RecordHistory {
   RecordHistory(int firm, FinalLog log) {
     this.firm = firm;
     this.log = log;
+    // The blocks of a restored backup have the records of an earlier cluster's sessions.
+    checkedBlockIndex = log.getLastBlockIndex();
   }
 
   void startSession(long fenceStep) {

@@ -64,6 +64,7 @@ final class RemoteFirm {
     this.baseTimeoutNanos = baseTimeoutNanos;
     environment = cluster.environment;
     history = new RemoteHistory(firm, cluster.finalLog);
+    lastOrderId = history.getLastInheritedId();
     gatewayIndex = environment.random().nextInt(gateways.size());
     maxBurstSize = 1 + environment.random().nextInt(12);
     environment.scheduler().scheduleAction(POLL_NANOS, this::poll);

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link RemoteFirm} has sent and learned, and its comparison with the final log. */
@@ -56,6 +57,17 @@ final class RemoteHistory {
   RemoteHistory(int firm, FinalLog log) {
     this.firm = firm;
     this.log = log;
+    finalStep = log.getInheritedStep();
+  }
+
+  /** Returns the highest id of the firm's requests in the restored backup, or 0. */
+  long getLastInheritedId() {
+    return LongStream.rangeClosed(1, log.getInheritedStep())
+        .mapToObj(log::getStep)
+        .filter(this::isOwnRequest)
+        .mapToLong(step -> step.input().clientOrderId())
+        .max()
+        .orElse(0);
   }
 
   int getUnansweredCount() {
@@ -172,6 +184,7 @@ final class RemoteHistory {
     for (long number = 1; number <= log.getLastStep(); number++) {
       Step step = log.getStep(number);
       Input input = step.input();
+      boolean isInherited = number <= log.getInheritedStep();
       ControlStep control =
           ControlStep.decode(input.header(), input.targetOrderId(), input.priceQuantity());
       if (control != null
@@ -182,10 +195,11 @@ final class RemoteHistory {
           throw new Violation(
               Kind.DISCONNECT, step + " is the bind of a client that has a successor");
         }
-        highestTimeoutNanos = Math.max(highestTimeoutNanos, timeoutNanos);
-      } else if (input.header() == StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0)) {
+        highestTimeoutNanos = isInherited ? 0 : Math.max(highestTimeoutNanos, timeoutNanos);
+      } else if (!isInherited
+          && input.header() == StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0)) {
         cancelCount++;
-      } else if (isOwnRequest(step)) {
+      } else if (!isInherited && isOwnRequest(step)) {
         checkStep(step, timeoutNanos);
       }
     }
@@ -201,7 +215,8 @@ final class RemoteHistory {
             entry.input + " was final with " + result + ", which the log lacks");
       }
     }
-    if (finalStep <= log.getLastStep() && !finalEvents.equals(getLoggedEvents(0, finalStep))) {
+    if (finalStep <= log.getLastStep()
+        && !finalEvents.equals(getLoggedEvents(log.getInheritedStep(), finalStep))) {
       throw new Violation(
           Kind.DIVERGENCE, "the final events of firm " + firm + " differ from the log");
     }

@@ -17,6 +17,20 @@ class NetworkSimulationTest {
   }
 
   @Test
+  void remoteFirmsTradeAgainAfterARestore() {
+    Simulation.Report report =
+        Simulation.runSeeds(
+            seed -> NetworkSimulation.runSeed(seed, seed % 2 == 0, null),
+            NetworkSimulation.FIRST_RESTORE_SEED,
+            10,
+            1,
+            _ -> {});
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.coverage().getCount(Event.RESTORES)).isPositive();
+  }
+
+  @Test
   void seedsKeepEveryPromiseToRemoteFirms() {
     Simulation.Report report =
         Simulation.runSeeds(seed -> NetworkSimulation.runSeed(seed, null), 1, 60, 1, _ -> {});
