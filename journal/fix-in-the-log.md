@@ -35,7 +35,7 @@ because it writes about a fifth of the bytes, by estimate. A record names its st
 | How does a resumed gateway know of a takeover? | It counts the firm's binds in the log, and binds only with a current feed. | The old gateway inferred it from epochs, timeouts and stalls, and that had races until it was deleted. |
 | Whose is a step with a pending request's id? | A FIX session's if a gateway record has followed the firm's last bind. | Comparing fields takes another program's equal order for the gateway's. |
 | Does a binary client of the same firm fill the queue? | No. Only steps that touch ids up to the last FIX request are queued. The next owner asks the replicas for the other orders. | Queueing everything is unbounded at millions of steps a second. |
-| Which thread writes the cache? | The session thread, through a buffer of 256 changes. Pending requests and queued steps mostly end within it. | With a separate thread, a replaced owner could read a mixture of its own and its successor's state. |
+| Which thread applies commits to the cache? | The session thread, to a buffer that another thread writes. Pending requests and queued steps mostly end within it. | If another thread applied them, a replaced owner could read a mixture of its own and its successor's state. |
 | What is in a record? | The store's JSON values, deflated with a preset dictionary. | A binary codec for each table would be smaller, and would have been a second definition of each. |
 
 Deleted: the markers in the log, both marker files, the search for markers, the tracking of lanes that a gateway does not hold, the lane client, and the inference of the leader's host.
@@ -46,3 +46,24 @@ Deleted: the markers in the log, both marker files, the search for markers, the 
 stalls feeds and finality, revokes blocks, and forces BUSY. Each request must have one answer, each fill of the log one report, and each MsgSeqNum one meaning. It catches a fence that excludes nothing.
 
 The random runs passed at once. A scripted case found the one bug: a Logon without cancel on disconnect revived the cancel of an earlier session that the venue had already executed.
+
+An independent model tester found a second: [a repeated fill after a restore](bugs/restore-repeats-fill-without-flag.md). The simulation could not, because its random faults include no restore.
+
+## Speed
+
+`fix_load` ran 300 sessions against a sleeping cluster on 20 CPUs, while the load average of the machine was 85-150. Each row is one cluster, so differences below a factor of two mean little.
+
+| Version | At 12,000/s: answered, p50, p99 | At 20,000/s |
+|---|---|---|
+| Release 0.5.0 | 5,500-8,600/s, 1.4-5.7 s, 5.5-9.5 s | |
+| First version: the session thread writes Berkeley DB, and a firm has one request in flight | 10,500-11,980/s, 12-840 ms, 0.4-3.2 s | |
+| A thread of its own writes the cache. That had been 37% of the session threads' samples. | 11,950/s, 18-19 ms, 108-311 ms | 17,000/s, 5% `busy` |
+| Requests in batches, a heap of 2 GB, and fewer timestamp parses | 11,950/s, 12-14 ms, 39-89 ms | 19,800/s, no `busy` |
+
+- **Batches.** The old gateway had a thread that only sent requests. Now a firm sent one for each cycle of its session thread, so the busiest firms' orders expired in the queue. A batch ends before a request whose target it enters.
+- **Wrong guess.** Stalls of a second looked like flushes of Berkeley DB. A recording showed none above 33 ms. The load program ends without a Logout, so each run began with the previous run's unconfirmed reports. The first two rows still include that effect.
+- **Overload.** A cycle took up to 64 messages of every firm, which can last longer than an order's timeout. It now takes about 128 in all, and reads the feed empty first. Its gain was not measured by itself.
+- **Hash collisions** of the buffer's keys took 9% of the samples: consecutive numbers of different firms and tables.
+
+The goal of 200,000 requests/s is missed by a factor of seven. No hot spot is left: QuickFIX/J's input takes a third of the session threads' time, its reports a quarter, and JSON an eighth. The collector takes as much
+as four of those threads. The records of 200,000 requests/s would also be three times the 40 MB/s that a sequencer admits. That goal needs the first option, with a parser that does not allocate.

@@ -3,6 +3,7 @@ package dev.novara.gateway;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.gateway.cache.CacheDirectory;
 import dev.novara.gateway.cache.LaneCache;
+import dev.novara.gateway.dropcopy.DropCopyServer;
 import dev.novara.gateway.link.FirmLink;
 import dev.novara.gateway.log.FinalLog;
 import dev.novara.gateway.log.ReplicaLog;
@@ -16,6 +17,7 @@ import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
@@ -30,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -40,7 +44,7 @@ import org.agrona.concurrent.SystemNanoClock;
 
 /** Starts the threads that serve FIX. */
 final class FixGateway implements AutoCloseable {
-  /** Each has a connection to a replica, which accepts 16 with one key. */
+  /** Each has a subscription to a replica. */
   private static final int MAX_THREAD_COUNT = 8;
 
   private static final int CPUS_PER_THREAD = 3;
@@ -73,17 +77,22 @@ final class FixGateway implements AutoCloseable {
     int laneCount = config.venue().laneCount();
     for (List<Integer> lanes : divideLanes()) {
       long laneMask = lanes.stream().mapToLong(lane -> 1L << lane).sum();
+      Executor writer =
+          Executors.newSingleThreadExecutor(
+              Thread.ofPlatform().name("fix-cache").daemon().factory());
       var agent = new AtomicReference<SessionAgent>();
       SessionContext context =
           createContext(
               linkFactory.apply(() -> Objects.requireNonNull(agent.get()).wakeUp()),
-              new ReplicaLog(credentials, config.getFeedAddresses(), laneMask, queries),
+              new ReplicaLog(
+                  credentials, config.getFeedAddresses(), laneMask, FeedFilter.GATEWAY, queries),
               counters);
       List<LaneCache> caches =
           lanes.stream()
               .map(
                   lane ->
-                      new LaneCache(lane, laneCount, cache.openTable(keys.getClusterId(), lane)))
+                      new LaneCache(
+                          lane, laneCount, cache.openTable(keys.getClusterId(), lane), writer))
               .toList();
       agent.set(new SessionAgent(context, caches, laneCount, acceptsDataLoss));
       lanes.forEach(lane -> agentsByLane.put(lane, agent.get()));
@@ -95,7 +104,16 @@ final class FixGateway implements AutoCloseable {
             files.tlsContext(),
             files.passwords(),
             agentsByLane,
-            laneCount);
+            laneCount,
+            new DropCopyServer(
+                firm ->
+                    new ReplicaLog(
+                        credentials,
+                        config.getFeedAddresses(),
+                        1L << config.venue().getLane(firm),
+                        FeedFilter.OWN_LANE,
+                        queries),
+                createInstrument()));
     for (SessionAgent agent : Set.copyOf(agentsByLane.values())) {
       threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
     }
@@ -105,7 +123,11 @@ final class FixGateway implements AutoCloseable {
     }
     var log =
         new ReplicaLog(
-            credentials, config.getFeedAddresses(), config.getNetworkLaneMask(), queries);
+            credentials,
+            config.getFeedAddresses(),
+            config.getNetworkLaneMask(),
+            FeedFilter.GATEWAY,
+            queries);
     SessionContext context = createContext(linkFactory.apply(log::wakeUp), log, counters);
     threads.start(
         new ImportAgent(config, index, context, queries, this::endImport),
@@ -119,11 +141,15 @@ final class FixGateway implements AutoCloseable {
     CloseHelper.closeAll(acceptor, threads, cache);
   }
 
+  private Instrument createInstrument() {
+    return new Instrument(gateway.symbol(), gateway.currency(), gateway.tickSize());
+  }
+
   private SessionContext createContext(FirmLink link, FinalLog log, Counters counters) {
     return new SessionContext(
         link,
         log,
-        new Instrument(gateway.symbol(), gateway.currency(), gateway.tickSize()),
+        createInstrument(),
         config.finalityBoundNanos(),
         SystemNanoClock.INSTANCE,
         HighResolutionClock::epochMicros,

@@ -247,6 +247,17 @@ final class FirmTest {
   }
 
   @Test
+  void aRestoreRequiresOneReset() throws Exception {
+    subject.firm.handleRestore();
+    subject.close();
+    subject = new InProcessFirm(directory, INSTRUMENT);
+    subject.logOn("34=1", "35=5");
+    subject.logOn("34=1 141=Y", "35=A");
+    subject.disconnect();
+    subject.logOn("34=2", "35=A");
+  }
+
+  @Test
   void aBusinessMessageRejectOfTheFirmGetsNoAnswer() throws Exception {
     subject.logOn("34=1", "35=A");
     subject.receive("35=j 34=2 372=r 380=3");

@@ -350,6 +350,26 @@ final class FixOrderTest {
   }
 
   @Test
+  void aDropCopyHasItsOwnPasswordAndTheFirmsTrades() throws Exception {
+    String logon = "35=A 34=1 56=NOVARA-COPY 98=0 108=120 141=Y 554=";
+    Path passwordFile =
+        maker.getPasswordFile().resolveSibling("firm" + maker.firm + ".drop-copy-password");
+    Files.writeString(passwordFile, "secret");
+    try (FixClient copy = venue.createClient(maker.firm)) {
+      copy.connect().exchangeRaw(logon + Files.readString(maker.getPasswordFile()).strip());
+      copy.assertDisconnected();
+      copy.connect().exchangeRaw(logon + "secret", "35=A");
+
+      maker.exchange("35=D 11=a 54=2 44=100 38=2", "150=0");
+      taker.exchange("35=D 11=x 54=1 44=100 38=2", "150=0", "150=F");
+      FixMessages.assertFields(
+          copy.readMessage(), "35=AE 32=2 17=" + getValue(maker.expect("150=F"), 17));
+      Files.delete(passwordFile);
+      copy.assertDisconnected();
+    }
+  }
+
+  @Test
   void repeatsEachProvisionalNoticeAsFinal() throws Exception {
     maker.logOut();
     maker.logOn(" 7002=Y");

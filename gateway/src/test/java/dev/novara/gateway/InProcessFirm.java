@@ -78,7 +78,9 @@ public final class InProcessFirm implements Firm.Venue, AutoCloseable {
       EpochMicroClock utcClock)
       throws IOException {
     cacheDirectory = new CacheDirectory(directory.resolve("cache"));
-    lane = new LaneCache(NUMBER, NUMBER + 1, cacheDirectory.openTable(CLUSTER_ID, NUMBER));
+    lane =
+        new LaneCache(
+            NUMBER, NUMBER + 1, cacheDirectory.openTable(CLUSTER_ID, NUMBER), Runnable::run);
     if (!lane.hasPosition()) {
       lane.startAt(1);
     }

@@ -1,5 +1,6 @@
 package dev.novara.gateway;
 
+import dev.novara.gateway.dropcopy.DropCopyServer;
 import dev.novara.gateway.model.ModelGateway;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.transport.FixAcceptor;
@@ -48,7 +49,8 @@ public final class InProcessGateway implements Agent, AutoCloseable {
             TlsFiles.loadContext(directory, HOST),
             passwords,
             Map.of(0, gateway.agent),
-            1);
+            1,
+            new DropCopyServer(_ -> gateway.createLog(), InProcessFirm.INSTRUMENT));
     acceptor.start();
     threads.start(this, new SleepingIdleStrategy(100_000), CpuAffinity.UNPINNED);
   }

@@ -56,7 +56,7 @@ public final class CacheDirectory implements AutoCloseable {
     }
   }
 
-  /** One thread may use the result. A cache of another cluster has other tables. */
+  /** A cache of another cluster has other tables. */
   public CacheTable openTable(long clusterId, int lane) {
     var config = new DatabaseConfig().setAllowCreate(true).setTransactional(true);
     databases.add(

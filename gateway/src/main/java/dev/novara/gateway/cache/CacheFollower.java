@@ -51,6 +51,7 @@ public final class CacheFollower implements AutoCloseable {
   private long writeNanos;
   private long currentNanos;
   private long finalStep;
+  private EpochHistory epochs = EpochHistory.EMPTY;
 
   /** If it {@code acceptsDataLoss}, a lane whose next step is in no archive starts empty. */
   public CacheFollower(
@@ -81,6 +82,11 @@ public final class CacheFollower implements AutoCloseable {
   public long getCompleteStep(int firm) {
     LaneCache lane = getLane(firm);
     return Math.min(lane.getCompleteStep(), lane.getVerifiedStep());
+  }
+
+  /** Returns the id that the last restore has given the log. A step must be final. */
+  public long getIncarnation() {
+    return epochs.getIncarnation(epochs.getLastEpoch());
   }
 
   /** Returns whether the caches have had all final steps within the last second. */
@@ -136,6 +142,7 @@ public final class CacheFollower implements AutoCloseable {
           @Override
           public void onFinality(long step, EpochHistory history) {
             finalStep = step;
+            epochs = history;
             lanes.forEach(lane -> lane.verifyFinality(step, history));
           }
         };
@@ -208,7 +215,7 @@ public final class CacheFollower implements AutoCloseable {
     }
     if (nowNanos - writeNanos >= WRITE_INTERVAL_NANOS) {
       writeNanos = nowNanos;
-      lanes.forEach(LaneCache::writeChanges);
+      lanes.forEach(LaneCache::tryStartWrite);
       if (failure == null) {
         setFailure(log.findFailure());
       }

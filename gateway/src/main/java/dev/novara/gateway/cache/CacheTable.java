@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted map on the disk. After a crash it has a prefix of its writes, each whole or not at all.
+ * One thread can read other keys during a write.
  */
 public interface CacheTable {
   byte @Nullable [] findValue(byte[] key);

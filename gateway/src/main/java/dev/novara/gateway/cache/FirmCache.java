@@ -44,7 +44,7 @@ public final class FirmCache implements Store.FinalState {
     /** See {@link FirmCache#getForeignOrderStep}. */
     long foreignOrderStep;
 
-    long disconnectTimeoutNanos;
+    long disconnectTimeoutNanos = -1;
 
     /** Whether the next registration step ends a cancel on disconnect, and so is no bind. */
     boolean isRegistrationEnding;
@@ -82,7 +82,10 @@ public final class FirmCache implements Store.FinalState {
     return bindCount;
   }
 
-  /** Returns the timeout of the firm's registration for cancel on disconnect, or 0. */
+  /**
+   * Returns the timeout of the firm's registration for cancel on disconnect, 0 without one, or -1
+   * if no cached step has set it.
+   */
   public long getDisconnectTimeoutNanos() {
     return summary.disconnectTimeoutNanos;
   }

@@ -6,6 +6,7 @@ import dev.novara.gateway.store.Key;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,11 @@ public final class LaneCache {
 
   private static final Key POSITION_KEY = new Key(0, 0L);
 
-  /** A write of this many changes takes about a millisecond. */
-  private static final int MAX_CHANGE_COUNT = 256;
+  /** From this many changes on, they are written as soon as the last write has ended. */
+  private static final int WRITE_CHANGE_COUNT = 4096;
+
+  /** With this many, the thread waits for the disk. They take about 30 MB. */
+  private static final int MAX_CHANGE_COUNT = 100_000;
 
   private final int lane;
   private final int laneCount;
@@ -31,10 +35,11 @@ public final class LaneCache {
   private long completeStep;
   private long writtenStep;
 
-  public LaneCache(int lane, int laneCount, CacheTable table) {
+  /** {@code writer} runs the writes of {@code table}. */
+  public LaneCache(int lane, int laneCount, CacheTable table, Executor writer) {
     this.lane = lane;
     this.laneCount = laneCount;
-    buffer = new WriteBuffer(table);
+    buffer = new WriteBuffer(table, writer);
     byte[] position = buffer.findBytes(LANE_OWNER, POSITION_KEY);
     if (position != null) {
       setPosition(ResumePoint.decode(position));
@@ -68,7 +73,7 @@ public final class LaneCache {
   public void clear() {
     if (history != null) {
       buffer.deleteValue(LANE_OWNER, POSITION_KEY);
-      buffer.writeChanges();
+      buffer.startWrite();
     }
     buffer.deleteAll();
     firms.clear();
@@ -104,16 +109,30 @@ public final class LaneCache {
   public void advanceTo(long step) {
     completeStep = Math.max(completeStep, step);
     if (buffer.getChangeCount() > MAX_CHANGE_COUNT) {
-      writeChanges();
+      startWrite();
+    } else if (buffer.getChangeCount() > WRITE_CHANGE_COUNT) {
+      tryStartWrite();
     }
   }
 
   /** Call it only between {@link #advanceTo} and the next change of a firm. */
+  public void tryStartWrite() {
+    if (!buffer.isWriting()) {
+      startWrite();
+    }
+  }
+
+  /** Writes all changes, and waits for that. */
   public void writeChanges() {
+    startWrite();
+    buffer.waitForWrite();
+  }
+
+  private void startWrite() {
     if (history != null && completeStep != writtenStep) {
       writtenStep = completeStep;
       buffer.putValue(LANE_OWNER, POSITION_KEY, history.getResumePoint(completeStep + 1).encode());
-      buffer.writeChanges();
+      buffer.startWrite();
     }
   }
 

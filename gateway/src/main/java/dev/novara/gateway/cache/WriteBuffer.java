@@ -5,31 +5,71 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.novara.gateway.store.Json;
 import dev.novara.gateway.store.Key;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes of a {@link CacheTable} since its last write. Most requests and steps are deleted
- * again before that. A key on the disk is a 16-bit owner, a signed table code, and the name.
+ * The changes that a {@link CacheTable} does not have yet. Most requests and steps are deleted
+ * again before they are written. A key on the disk is a 16-bit owner, a signed table code, and the
+ * name.
  */
 final class WriteBuffer {
   private static final byte[] DELETED = {};
   private static final int PREFIX_BYTES = Short.BYTES + 1;
 
-  private record OwnedKey(int owner, Key key) {}
+  private record OwnedKey(int owner, Key key) implements Comparable<OwnedKey> {
+    /** With the default, the consecutive numbers of different owners and tables collide. */
+    @Override
+    public int hashCode() {
+      return Hashing.hash(owner << Byte.SIZE ^ key.tableCode()) ^ key.name().hashCode();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof OwnedKey name && owner == name.owner && key.equals(name.key);
+    }
+
+    @Override
+    public int compareTo(OwnedKey other) {
+      return owner == other.owner ? key.compareTo(other.key) : Integer.compare(owner, other.owner);
+    }
+  }
 
   private final CacheTable table;
+  private final Executor writer;
 
   /** A value other than a {@code byte[]} is encoded as JSON when it is written. */
-  private final Map<OwnedKey, Object> changes = new HashMap<>();
+  private Map<OwnedKey, Object> changes = new HashMap<>();
 
-  WriteBuffer(CacheTable table) {
+  /** The changes of {@link #lastWrite}, until it has ended. */
+  private Map<OwnedKey, byte[]> writtenChanges = Map.of();
+
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+
+  WriteBuffer(CacheTable table, Executor writer) {
     this.table = table;
+    this.writer = writer;
+  }
+
+  /** Returns whether the last write is still running. Its failure is thrown here. */
+  boolean isWriting() {
+    if (lastWrite.isDone()) {
+      waitForWrite();
+    }
+    return !writtenChanges.isEmpty();
+  }
+
+  void waitForWrite() {
+    lastWrite.join();
+    writtenChanges = Map.of();
   }
 
   int getChangeCount() {
@@ -37,7 +77,8 @@ final class WriteBuffer {
   }
 
   byte @Nullable [] findBytes(int owner, Key key) {
-    byte[] bytes = (byte[]) changes.get(new OwnedKey(owner, key));
+    var name = new OwnedKey(owner, key);
+    byte[] bytes = (byte[]) changes.getOrDefault(name, writtenChanges.get(name));
     if (bytes == null) {
       return table.findValue(encodeKey(owner, key));
     }
@@ -58,12 +99,14 @@ final class WriteBuffer {
     table.readEntries(
         createKeyBuffer(owner, tableCode, 0).array(),
         (key, value) -> entries.put(ByteBuffer.wrap(key).getLong(PREFIX_BYTES), value));
-    changes.forEach(
+    BiConsumer<OwnedKey, Object> overwriter =
         (name, value) -> {
           if (name.owner == owner && name.key.tableCode() == tableCode) {
             entries.put((Long) name.key.name(), (byte[]) value);
           }
-        });
+        };
+    writtenChanges.forEach(overwriter);
+    changes.forEach(overwriter);
     entries.values().removeIf(value -> value.length == 0);
     return entries;
   }
@@ -79,25 +122,39 @@ final class WriteBuffer {
 
   /** It is not atomic with the other changes. The table with the lowest code goes first. */
   void deleteOwner(int owner) {
+    waitForWrite();
     changes.keySet().removeIf(name -> name.owner == owner);
     table.deleteEntries(ByteBuffer.allocate(Short.BYTES).putShort((short) owner).array());
   }
 
   void deleteAll() {
+    waitForWrite();
     changes.clear();
     table.deleteEntries(new byte[0]);
   }
 
-  void writeChanges() {
-    List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>(changes.size());
+  /** Waits for the last write, and starts the next. */
+  void startWrite() {
+    waitForWrite();
+    Map<OwnedKey, byte[]> encodedChanges = HashMap.newHashMap(changes.size());
     changes.forEach(
         (name, value) ->
-            entries.add(
-                Map.entry(
-                    encodeKey(name.owner, name.key),
-                    value instanceof byte[] bytes ? bytes : Json.encodeValue(value))));
-    table.writeEntries(entries);
-    changes.clear();
+            encodedChanges.put(
+                name, value instanceof byte[] bytes ? bytes : Json.encodeValue(value)));
+    writtenChanges = encodedChanges;
+    changes = new HashMap<>();
+    lastWrite = CompletableFuture.runAsync(() -> writeChanges(encodedChanges), writer);
+  }
+
+  private void writeChanges(Map<OwnedKey, byte[]> encodedChanges) {
+    table.writeEntries(
+        encodedChanges.entrySet().stream()
+            .map(
+                change ->
+                    Map.entry(
+                        encodeKey(change.getKey().owner, change.getKey().key), change.getValue()))
+            .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
+            .toList());
   }
 
   private static byte[] encodeKey(int owner, Key key) {

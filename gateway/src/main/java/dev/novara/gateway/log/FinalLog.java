@@ -14,6 +14,9 @@ public interface FinalLog extends AutoCloseable {
 
   CompletableFuture<Long> findFinalStep();
 
+  /** Finds the timeout of the firm's registration for cancel on disconnect, or 0. */
+  CompletableFuture<Long> findDisconnectTimeout(int firm);
+
   /** Finds the step before which {@code firm} has had no order, among those through minStep. */
   CompletableFuture<Long> findFirstOrderStep(int firm, long minStep);
 

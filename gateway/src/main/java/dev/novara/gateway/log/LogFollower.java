@@ -38,7 +38,7 @@ public final class LogFollower implements Agent {
   private static final System.Logger LOGGER = System.getLogger(LogFollower.class.getName());
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** A replica accepts 16 connections with one key. */
+  /** Each makes a replica replay the log. */
   private static final int MAX_BACKFILL_COUNT = 4;
 
   /** A replay that is further ahead of every pass gets its own, if one is free. */

@@ -18,6 +18,7 @@ public final class ReplicaLog implements FinalLog {
   private final Credentials credentials;
   private final List<InetSocketAddress> feedAddresses;
   private final long laneMask;
+  private final FeedFilter filter;
   private final ReplicaQueries queries;
   private volatile @Nullable FeedClient client;
   private volatile @Nullable Thread waitingThread;
@@ -26,16 +27,23 @@ public final class ReplicaLog implements FinalLog {
       Credentials credentials,
       List<InetSocketAddress> feedAddresses,
       long laneMask,
+      FeedFilter filter,
       ReplicaQueries queries) {
     this.credentials = credentials;
     this.feedAddresses = feedAddresses;
     this.laneMask = laneMask;
+    this.filter = filter;
     this.queries = queries;
   }
 
   @Override
   public CompletableFuture<Start> findStart(long emptyLaneMask) {
     return queries.findStart(emptyLaneMask);
+  }
+
+  @Override
+  public CompletableFuture<Long> findDisconnectTimeout(int firm) {
+    return queries.findDisconnectTimeout(firm);
   }
 
   @Override
@@ -59,7 +67,7 @@ public final class ReplicaLog implements FinalLog {
     FeedClient newClient =
         FeedClient.create(credentials, feedAddresses, listener).selectLanes(laneMask);
     // Each lane's cache checks the history against its own.
-    newClient.subscribe(firstStep, FeedFilter.GATEWAY, FeedClient.ANY_INCARNATION);
+    newClient.subscribe(firstStep, filter, FeedClient.ANY_INCARNATION);
     client = newClient;
   }
 

@@ -34,6 +34,15 @@ public final class ReplicaQueries {
     return startQuery(source -> source.getControlState(source.getFinalStep()));
   }
 
+  public CompletableFuture<Long> findDisconnectTimeout(int firm) {
+    return startQuery(
+        source ->
+            source.getControlState(source.getFinalStep()).firms().stream()
+                .filter(controls -> controls.firm() == firm)
+                .mapToLong(ControlState.Firm::disconnectTimeoutNanos)
+                .sum());
+  }
+
   public CompletableFuture<Long> findFinalStep() {
     return startQuery(FeedQueries::getFinalStep);
   }

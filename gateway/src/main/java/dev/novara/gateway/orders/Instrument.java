@@ -11,7 +11,7 @@ import java.math.RoundingMode;
 public record Instrument(String symbol, String currency, BigDecimal tickSize) {
   private static final int AVERAGE_PRICE_DIGITS = 5;
 
-  String formatPrice(int ticks) {
+  public String formatPrice(int ticks) {
     return formatTicks(BigDecimal.valueOf(ticks));
   }
 

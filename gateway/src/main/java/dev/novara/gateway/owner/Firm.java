@@ -153,6 +153,13 @@ public final class Firm implements FixSession.Listener {
     results.failRequest(request, rejection);
   }
 
+  /** The firm may have seen reports, used ClOrdIDs and counted messages that the log has lost. */
+  public void handleRestore() {
+    sessionStore.startPossibleResends();
+    sessionStore.requireReset();
+    orders.markForgottenIds();
+  }
+
   /**
    * Takes over from the previous owner, after all steps of that owner's time.
    *

@@ -17,9 +17,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 
@@ -52,6 +53,7 @@ final class FirmOwner {
   private final Queue<Consumer<FixSession>> waitingInput = new ArrayDeque<>();
 
   private @Nullable LoadedFirm state;
+  private @Nullable CompletableFuture<Long> timeoutQuery;
   private boolean isRecoveryRequested;
 
   /** Whether the results of the bindings before the current one are not all reported. */
@@ -138,7 +140,7 @@ final class FirmOwner {
   }
 
   /** Does one duty cycle, and returns whether the next one has work at once. */
-  boolean poll(AtomicCounter messageCount) {
+  boolean poll(InputShare input) {
     String failure = binder.findFailure();
     if (!isEnded && failure != null) {
       end(failure);
@@ -149,10 +151,10 @@ final class FirmOwner {
     try {
       if (binder.tryPassFence()) {
         state = state == null ? new LoadedFirm(firm, writerId, context, follower, codec) : state;
-        state.startBinding(binder.getFenceStep());
+        state.startBinding(binder.getFenceStep(), follower.getIncarnation());
         isRecovering = true;
       }
-      boolean hasWork = state != null && serveFirm(state, messageCount);
+      boolean hasWork = state != null && serveFirm(state, input);
       if (!isEnded) {
         updateBinding();
       }
@@ -214,12 +216,10 @@ final class FirmOwner {
     }
   }
 
-  private boolean serveFirm(LoadedFirm loaded, AtomicCounter messageCount) {
+  private boolean serveFirm(LoadedFirm loaded, InputShare input) {
     FixSession session = loaded.firm.session;
-    int inputCount = session.processInput();
-    if (inputCount > 0) {
-      messageCount.getAndAdd(inputCount);
-    }
+    int inputCount = session.processInput(input.getMaxCount());
+    input.addMessages(inputCount);
     // Further fills must not keep the firm from a Logon at another gateway.
     boolean isNeeded = isRecovering || !connections.isEmpty() || loaded.hasOpenWork();
     boolean hasWork = (isNeeded && loaded.reportResults(inputCount) > 0) || inputCount > 0;
@@ -245,7 +245,7 @@ final class FirmOwner {
     if (binding != null) {
       loaded.commits.sendRecords(binding);
     }
-    loaded.sender.sendNextRequest(isReady ? binding : null, loaded.commits::isSent);
+    loaded.sender.sendRequests(isReady ? binding : null, loaded.commits::isSent);
     if (isReady && connections.isEmpty() && !loaded.hasOpenWork() && loaded.isCommitted()) {
       end(null);
     }
@@ -271,7 +271,7 @@ final class FirmOwner {
                 && !isRecovering
                 && !state.sender.hasUnansweredRequest()
                 && needsOtherTimeout());
-    if (needsBind && binder.canBind()) {
+    if (needsBind && binder.canBind() && findLoggedTimeoutNanos() >= 0) {
       binder.bindFirm(selectTimeoutNanos());
       if (state != null) {
         state.firm.disconnectState.startBinding();
@@ -283,9 +283,21 @@ final class FirmOwner {
     return selectTimeoutNanos() != binder.getTimeoutNanos();
   }
 
+  /** Returns -1 until the replicas have told a timeout that precedes the cache's first step. */
+  private long findLoggedTimeoutNanos() {
+    long cachedNanos = follower.getFirm(firm).getDisconnectTimeoutNanos();
+    if (cachedNanos >= 0) {
+      return cachedNanos;
+    }
+    if (timeoutQuery == null || timeoutQuery.isCompletedExceptionally()) {
+      timeoutQuery = context.log().findDisconnectTimeout(firm);
+    }
+    return timeoutQuery.state() == Future.State.SUCCESS ? timeoutQuery.resultNow() : -1;
+  }
+
   /** The first bind changes no registration, because the Logon may be invalid. */
   private long selectTimeoutNanos() {
-    long loggedNanos = follower.getFirm(firm).getDisconnectTimeoutNanos();
+    long loggedNanos = findLoggedTimeoutNanos();
     return state == null ? loggedNanos : state.firm.disconnectState.selectTimeoutNanos(loggedNanos);
   }
 }

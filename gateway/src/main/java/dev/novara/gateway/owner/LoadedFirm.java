@@ -32,6 +32,10 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
   private final ForeignOrderQuery foreignOrders;
   private final StepReporter reporter;
   private final AtomicCounter failureCount;
+
+  /** That of the log when the firm's state was last written. */
+  private final Store.Counter incarnation;
+
   private int resultBudget = MIN_RESULTS_PER_COMMIT;
 
   /** Each binding starts with a commit, which marks it as that of a FIX session. */
@@ -54,13 +58,21 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
     sender = new RequestSender(context.finalityBoundNanos(), context.clock(), this);
     firm = new Firm(store, number, context.instrument(), context.clock(), context.utcClock(), this);
     firm.pendingRequests.getRequests().forEach(sender::addOpenRequest);
+    incarnation = store.loadCounter("incarnation", follower.getIncarnation());
+    if (incarnation.getValue() != follower.getIncarnation()) {
+      incarnation.setValue(follower.getIncarnation());
+      firm.handleRestore();
+    }
     foreignOrders =
         new ForeignOrderQuery(number, store, cache, firm.orders, context.log(), context.clock());
     reporter = new StepReporter(firm, store, cache, completeStep, foreignOrders, sender);
   }
 
   /** Call it when the cache has reached the fence of a new binding. */
-  void startBinding(long fenceStep) {
+  void startBinding(long fenceStep, long logIncarnation) {
+    if (logIncarnation != incarnation.getValue()) {
+      throw new NovaraException("the venue's log was restored");
+    }
     commits.restartSending();
     reporter.limitTaskSteps(fenceStep);
     isCommitRequired = true;

@@ -4,17 +4,20 @@ import dev.novara.gateway.orders.Command;
 import dev.novara.gateway.orders.DisconnectState;
 import dev.novara.gateway.orders.LaneRequest;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Queues one firm's requests. It has one unanswered request at a time, so that a request can be
- * repeated after BUSY under the same id, and so that the next one's target is known.
+ * Queues one firm's requests, and offers them in batches. A batch follows the responses to the last
+ * one, so that a request can be repeated after BUSY under the same id.
  */
 final class RequestScheduler {
-  /** After this many BUSY answers in a row, orders give way to a waiting cancel. */
+  static final int MAX_BATCH_SIZE = 64;
+
+  /** After this many batches in a row that were all BUSY, orders give way to a waiting cancel. */
   static final int MAX_BUSY_COUNT_BEFORE_CANCEL = 2;
 
   /** A cancel waits at least this long, so that it outlasts a failover. */
@@ -29,7 +32,12 @@ final class RequestScheduler {
   private final long timeoutNanos;
   private final Consumer<LaneRequest> failureSink;
   private final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
-  private @Nullable QueuedRequest offeredRequest;
+  private final ArrayDeque<QueuedRequest> offeredRequests = new ArrayDeque<>();
+
+  /** The requests of the batch that got BUSY, and that no later one has passed. */
+  private final ArrayDeque<QueuedRequest> busyRequests = new ArrayDeque<>();
+
+  private boolean isBatchApplied;
   private int busyCount;
 
   // The last request that was answered with a step, and how often it was revoked before.
@@ -74,16 +82,18 @@ final class RequestScheduler {
     return !requests.isEmpty();
   }
 
+  /** Returns the oldest unanswered request, or null. */
   @Nullable LaneRequest findOfferedRequest() {
-    return offeredRequest == null ? null : offeredRequest.request;
+    return offeredRequests.isEmpty() ? null : offeredRequests.getFirst().request;
   }
 
   /**
    * Removes and returns a queued cancel on disconnect, and fails the orders before it. It waits for
-   * the response to an offered request.
+   * the responses to the offered requests.
    */
   @Nullable LaneRequest removeDisconnectCancel() {
-    if (offeredRequest != null || requests.stream().noneMatch(QueuedRequest::isDisconnectCancel)) {
+    if (!offeredRequests.isEmpty()
+        || requests.stream().noneMatch(QueuedRequest::isDisconnectCancel)) {
       return null;
     }
     for (var iterator = requests.iterator(); ; ) {
@@ -99,30 +109,39 @@ final class RequestScheduler {
   }
 
   /** Fails what has expired. {@code binding} offers a request, and returns whether it was sent. */
-  void offerRequest(Predicate<LaneRequest> binding, long nowNanos) {
+  void offerRequests(Predicate<LaneRequest> binding, long nowNanos) {
     expireRequests(nowNanos);
-    if (offeredRequest == null) {
-      failOrdersBeforeCancel();
-      if (!requests.isEmpty() && binding.test(requests.getFirst().request)) {
-        offeredRequest = requests.removeFirst();
-      }
+    if (!offeredRequests.isEmpty()) {
+      return;
+    }
+    failOrdersBeforeCancel();
+    isBatchApplied = false;
+    while (!requests.isEmpty()
+        && offeredRequests.size() < MAX_BATCH_SIZE
+        && isTargetKnown(requests.getFirst().request)
+        && binding.test(requests.getFirst().request)) {
+      offeredRequests.add(requests.removeFirst());
     }
   }
 
-  /** Takes the first response to the offered request, if there is one. */
+  /** Takes the first response to the oldest unanswered request. */
   void handleResponse(boolean isBusy) {
-    if (offeredRequest == null) {
-      return;
-    }
+    QueuedRequest answered = offeredRequests.removeFirst();
     if (isBusy) {
-      requests.addFirst(offeredRequest);
-      busyCount++;
+      busyRequests.add(answered);
     } else {
-      busyCount = 0;
-      retryCount = offeredRequest.request.id() == lastAppliedId ? retryCount + 1 : 0;
-      lastAppliedId = offeredRequest.request.id();
+      // Ids must increase.
+      busyRequests.forEach(passed -> failureSink.accept(passed.request));
+      busyRequests.clear();
+      isBatchApplied = true;
+      retryCount = answered.request.id() == lastAppliedId ? retryCount + 1 : 0;
+      lastAppliedId = answered.request.id();
     }
-    offeredRequest = null;
+    if (offeredRequests.isEmpty()) {
+      busyCount = isBatchApplied ? 0 : busyCount + 1;
+      busyRequests.reversed().forEach(requests::addFirst);
+      busyRequests.clear();
+    }
   }
 
   /** Repeats {@code request} if it is a cancel that no later request has passed, or fails it. */
@@ -130,7 +149,7 @@ final class RequestScheduler {
     if (request.isCancel()
         && request.id() == lastAppliedId
         && retryCount < MAX_REVOKED_RETRY_COUNT
-        && offeredRequest == null) {
+        && offeredRequests.isEmpty()) {
       requests.addFirst(new QueuedRequest(request, nowNanos + getCancelTimeoutNanos()));
     } else {
       failureSink.accept(request);
@@ -142,12 +161,18 @@ final class RequestScheduler {
     return Math.max(2 * timeoutNanos, MIN_CANCEL_TIMEOUT_NANOS);
   }
 
+  /** The id of a target depends on the outcome of the request that enters or replaces it. */
+  private boolean isTargetKnown(LaneRequest request) {
+    return offeredRequests.isEmpty()
+        || !request.hasTarget()
+        || request.bookOrderId() < offeredRequests.getFirst().request.id();
+  }
+
   private void limitOrderDeadlines(long maxDeadlineNanos) {
-    for (int count = requests.size(); count > 0; count--) {
-      requests.addLast(requests.removeFirst().limitOrderDeadline(maxDeadlineNanos));
-    }
-    if (offeredRequest != null) {
-      offeredRequest = offeredRequest.limitOrderDeadline(maxDeadlineNanos);
+    for (ArrayDeque<QueuedRequest> queue : List.of(requests, offeredRequests, busyRequests)) {
+      for (int count = queue.size(); count > 0; count--) {
+        queue.addLast(queue.removeFirst().limitOrderDeadline(maxDeadlineNanos));
+      }
     }
   }
 

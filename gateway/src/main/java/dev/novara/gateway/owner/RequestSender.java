@@ -32,6 +32,10 @@ final class RequestSender {
 
   private final NanoClock clock;
   private final Listener listener;
+
+  /** It exceeds the default slack of an order, so that no later order passes a cancel. */
+  private final int cancelSlackNanos;
+
   private final RequestScheduler scheduler;
   private final UnappliedIds unappliedIds = new UnappliedIds();
 
@@ -41,6 +45,7 @@ final class RequestSender {
   RequestSender(long finalityBoundNanos, NanoClock clock, Listener listener) {
     this.clock = clock;
     this.listener = listener;
+    cancelSlackNanos = Math.clamp(finalityBoundNanos, 1, Integer.MAX_VALUE);
     scheduler =
         new RequestScheduler(BUSY_TIMEOUT_FINALITY_BOUNDS * finalityBoundNanos, this::failRequest);
   }
@@ -62,9 +67,11 @@ final class RequestSender {
     return scheduler.findOfferedRequest() != null;
   }
 
-  /** Fails the requests that have waited too long, and sends one if {@code binding} is not null. */
-  void sendNextRequest(@Nullable FirmBinding binding, Predicate<LaneRequest> isCommitted) {
-    scheduler.offerRequest(
+  /**
+   * Fails the requests that have waited too long, and sends others if {@code binding} is not null.
+   */
+  void sendRequests(@Nullable FirmBinding binding, Predicate<LaneRequest> isCommitted) {
+    scheduler.offerRequests(
         request -> binding != null && isCommitted.test(request) && trySend(binding, request),
         clock.nanoTime());
   }
@@ -77,7 +84,9 @@ final class RequestSender {
     }
   }
 
-  /** Takes the first response to the unanswered request. A {@code resultCode} of 0 is BUSY. */
+  /**
+   * Takes the first response to the oldest unanswered request. A {@code resultCode} of 0 is BUSY.
+   */
   void handleResponse(long id, int resultCode, long step) {
     scheduler.handleResponse(resultCode == 0);
     LaneRequest request = openRequests.get(id);
@@ -106,8 +115,7 @@ final class RequestSender {
 
   /** Repeats or fails what earlier bindings have sent. Their steps must all be reported. */
   void resolveOpenRequests() {
-    LaneRequest request = scheduler.findOfferedRequest();
-    if (request != null) {
+    for (LaneRequest request; (request = scheduler.findOfferedRequest()) != null; ) {
       scheduler.handleResponse(openRequests.remove(request.id()) != null);
     }
     openRequests.values().forEach(open -> scheduler.handleRevocation(open, clock.nanoTime()));
@@ -121,7 +129,8 @@ final class RequestSender {
     long targetId = request.selectTargetId(unappliedIds::containsId);
     binding.sendRequest(
         NO_RECORD,
-        IngressMessages.packRequestHeader(request.getHeader(), 0),
+        IngressMessages.packRequestHeader(
+            request.getHeader(), request.isCancel() ? cancelSlackNanos : 0),
         request.id(),
         targetId,
         StepBatch.packPriceQuantity(request.price(), request.quantity()));

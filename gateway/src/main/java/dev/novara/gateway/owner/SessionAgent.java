@@ -7,6 +7,7 @@ import dev.novara.gateway.store.Commit;
 import dev.novara.gateway.store.CommitCodec;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
+import dev.novara.gateway.transport.SessionHandler;
 import dev.novara.platform.process.Counters;
 import java.util.HashMap;
 import java.util.List;
@@ -24,10 +25,12 @@ import quickfix.Message;
  * A session thread. It follows the log for some lanes, and runs the owners of their firms. The
  * {@code post} methods are for other threads.
  */
-public final class SessionAgent implements Agent, CacheFollower.Listener {
+public final class SessionAgent implements Agent, SessionHandler, CacheFollower.Listener {
   private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_FEED_POLL_COUNT = 64;
 
   private final SessionContext context;
   private final CacheFollower follower;
@@ -36,7 +39,7 @@ public final class SessionAgent implements Agent, CacheFollower.Listener {
   private final Map<Integer, FirmOwner> owners = new HashMap<>();
   private final AtomicCounter cycleCount;
   private final AtomicCounter connectionCount;
-  private final AtomicCounter messageCount;
+  private final InputShare input;
   private final AtomicCounter failedLaneCount;
   private final AtomicBoolean isWaiting = new AtomicBoolean();
   private int reportedConnectionCount;
@@ -54,20 +57,23 @@ public final class SessionAgent implements Agent, CacheFollower.Listener {
     Counters counters = context.counters();
     cycleCount = counters.getCounter(CounterNames.GATEWAY_CYCLES);
     connectionCount = counters.getCounter("fix_sessions");
-    messageCount = counters.getCounter("fix_received_messages_total");
+    input = new InputShare(counters.getCounter("fix_received_messages_total"));
     failedLaneCount = counters.getCounter("fix_lanes_without_feed");
     var unused = counters.getCounter("fix_busy_requests_total");
     timerNanos = context.clock().nanoTime();
   }
 
+  @Override
   public void postConnect(Connection connection, Logon logon) {
     postTask(() -> getOrCreateOwner(logon.firm()).connect(connection, logon));
   }
 
+  @Override
   public void postMessage(int firm, Connection connection, Message message) {
     postToOwner(firm, owner -> owner.addInput(connection, message));
   }
 
+  @Override
   public void postEndOfInput(int firm, Connection connection, String reason) {
     postToOwner(firm, owner -> owner.endInput(connection, reason));
   }
@@ -77,7 +83,7 @@ public final class SessionAgent implements Agent, CacheFollower.Listener {
     postTask(() -> getOrCreateOwner(firm).requestRecovery());
   }
 
-  /** Sends a Logout to every firm. */
+  @Override
   public void postShutdown() {
     postTask(() -> owners.values().forEach(owner -> owner.logOut("the gateway is stopping")));
   }
@@ -94,8 +100,15 @@ public final class SessionAgent implements Agent, CacheFollower.Listener {
     isWaiting.set(waitNanos > 0);
     int workCount = context.link().poll();
     boolean hasInput = workCount > 0 || !tasks.isEmpty();
-    workCount += follower.poll(hasInput ? 0 : waitNanos, !owners.isEmpty(), isAwaitingLog);
+    int feedCount = follower.poll(hasInput ? 0 : waitNanos, !owners.isEmpty(), isAwaitingLog);
     isWaiting.set(false);
+    workCount += feedCount;
+    // New input must not displace the results of earlier input.
+    for (int count = 0;
+        feedCount > 0 && input.isContended() && count < MAX_FEED_POLL_COUNT;
+        count++) {
+      feedCount = follower.poll(0, true, isAwaitingLog);
+    }
     workCount += context.link().poll();
     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       task.run();
@@ -138,7 +151,7 @@ public final class SessionAgent implements Agent, CacheFollower.Listener {
     int count = 0;
     for (var iterator = owners.values().iterator(); iterator.hasNext(); ) {
       FirmOwner owner = iterator.next();
-      boolean hasWork = owner.poll(messageCount);
+      boolean hasWork = owner.poll(input);
       if (owner.isEnded()) {
         iterator.remove();
         continue;
@@ -149,6 +162,7 @@ public final class SessionAgent implements Agent, CacheFollower.Listener {
       isAwaitingLog |= owner.isAwaitingLog();
       count += owner.getConnectionCount();
     }
+    input.endCycle();
     // All session threads add to these counters.
     cycleCount.increment();
     connectionCount.getAndAdd(count - reportedConnectionCount);

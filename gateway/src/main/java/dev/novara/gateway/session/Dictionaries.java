@@ -21,7 +21,11 @@ public final class Dictionaries {
   private static final Map<String, List<Integer>> USER_TAGS_BY_MESSAGE_TYPE =
       Map.of(
           MsgType.LOGON,
-              List.of(Tags.CANCEL_ON_DISCONNECT, Tags.PROVISIONAL_RESULTS, Tags.VENUE_STATUS),
+              List.of(
+                  Tags.CANCEL_ON_DISCONNECT,
+                  Tags.PROVISIONAL_RESULTS,
+                  Tags.VENUE_STATUS,
+                  Tags.FIRST_STEP),
           MsgType.ORDER_SINGLE, List.of(Tags.SELF_TRADE_PREVENTION),
           MsgType.ORDER_CANCEL_REPLACE_REQUEST, List.of(Tags.SELF_TRADE_PREVENTION));
 

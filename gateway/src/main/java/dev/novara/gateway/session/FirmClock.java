@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.field.MsgType;
@@ -42,6 +43,10 @@ final class FirmClock {
 
   /** Whether the SendingTime has gone back since the last measurement. */
   private boolean hasUnmeasuredStep;
+
+  // The last parsed time. That of an order is needed about ten times.
+  private @Nullable String parsedText;
+  private long parsedMillis;
 
   FirmClock(NanoClock clock, EpochMicroClock utcClock, SessionStore store) {
     this.utcClock = utcClock;
@@ -198,12 +203,18 @@ final class FirmClock {
     return NANOSECONDS.toMillis(clock.nanoTime());
   }
 
-  private static long getFirstTimeMillis(Message message) throws FieldNotFound {
+  private long getFirstTimeMillis(Message message) throws FieldNotFound {
     boolean isResent = message.getHeader().isSetField(OrigSendingTime.FIELD);
     return getTimeMillis(message, isResent ? OrigSendingTime.FIELD : SendingTime.FIELD);
   }
 
-  private static long getTimeMillis(Message message, int tag) throws FieldNotFound {
-    return message.getHeader().getUtcTimeStamp(tag).toInstant(ZoneOffset.UTC).toEpochMilli();
+  private long getTimeMillis(Message message, int tag) throws FieldNotFound {
+    String text = message.getHeader().getString(tag);
+    if (!text.equals(parsedText)) {
+      parsedMillis =
+          message.getHeader().getUtcTimeStamp(tag).toInstant(ZoneOffset.UTC).toEpochMilli();
+      parsedText = text;
+    }
+    return parsedMillis;
   }
 }

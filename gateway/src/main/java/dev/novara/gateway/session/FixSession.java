@@ -37,6 +37,13 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.*;
+import quickfix.field.BeginString;
+import quickfix.field.ClOrdID;
+import quickfix.field.MsgType;
+import quickfix.field.PossDupFlag;
+import quickfix.field.PossResend;
+import quickfix.field.RefMsgType;
+import quickfix.field.SessionRejectReason;
 
 /**
  * One firm's QuickFIX/J session, driven by the session thread alone. It bounds the work, the memory
@@ -69,7 +76,7 @@ public final class FixSession {
           MsgType.ORDER_CANCEL_REPLACE_REQUEST,
           MsgType.ORDER_MASS_CANCEL_REQUEST);
   private static final int MESSAGES_PER_COMMIT = 64;
-  private static final int MAX_HEARTBEAT_SECONDS = 120;
+
   private static final int MAX_SEQUENCE_NUMBER = 2_000_000_000;
 
   /** How long a Logout that follows a gap waits for the missing messages. */
@@ -238,13 +245,20 @@ public final class FixSession {
 
   /** Processes received messages within the firm's share, and returns their count. */
   public int processInput() {
+    return processInput(Integer.MAX_VALUE);
+  }
+
+  /** As {@link #processInput()}, for at most {@code maxCount} messages. */
+  public int processInput(int maxCount) {
     Connection source = connection;
     if (source == null) {
       return 0;
     }
     unreadRequestCount = store.hasUnsentReports() ? unreadRequestCount : 0;
     int count = 0;
-    for (; receiveBudget > 0 && session.hasResponder(); receiveBudget--, count++) {
+    for (;
+        count < maxCount && receiveBudget > 0 && session.hasResponder();
+        receiveBudget--, count++) {
       if (heldLogon != null) {
         if (!tryReleaseLogon(heldLogon, source)) {
           break;
@@ -415,7 +429,11 @@ public final class FixSession {
       // QuickFIX/J counts it as the expected message, whatever its number.
       store.setNextTargetMsgSeqNum(expectedNumber + (number == expectedNumber ? 1 : 0));
     } else if (type.equals(MsgType.LOGON)) {
-      holdLogon(Logon.parse(message, clock.nanoTime()));
+      Logon logon = Logon.parse(message, clock.nanoTime());
+      if (logon.isDropCopy()) {
+        throw new IOException("a drop copy needs a connection of its own");
+      }
+      holdLogon(logon);
     } else if (type.equals(MsgType.LOGOUT) && number >= expectedNumber && !session.sentLogout()) {
       heldLogout = message;
       logoutDeadlineNanos = clock.nanoTime() + LOGOUT_GAP_TIMEOUT_NANOS;
@@ -503,10 +521,12 @@ public final class FixSession {
     boolean isReset = isSet(logon, ResetSeqNumFlag.FIELD);
     int replyNumber = isReset ? 1 : store.getNextSenderMsgSeqNum();
     int heartbeatSeconds = parseNumber(logon, HeartBtInt.FIELD);
-    if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
-      return "HeartBtInt(108) must be from 1 to " + MAX_HEARTBEAT_SECONDS;
+    if (heartbeatSeconds < 1 || heartbeatSeconds > HeartbeatTimer.MAX_INTERVAL_SECONDS) {
+      return "HeartBtInt(108) must be from 1 to " + HeartbeatTimer.MAX_INTERVAL_SECONDS;
     } else if (isReset && parseNumber(logon.getHeader(), MsgSeqNum.FIELD) != 1) {
       return "a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1";
+    } else if (!isReset && store.isResetRequired()) {
+      return "the venue's log was restored: log on with ResetSeqNumFlag(141)=Y";
     } else if (parseNumber(logon, NextExpectedMsgSeqNum.FIELD) > replyNumber) {
       return "NextExpectedMsgSeqNum(789) must be at most " + replyNumber;
     } else if (isSet(logon, TestMessageIndicator.FIELD)) {

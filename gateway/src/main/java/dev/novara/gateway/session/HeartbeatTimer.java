@@ -4,7 +4,9 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
 /** A session's heartbeat timeouts. Those of QuickFIX/J would follow the steps of the UTC clock. */
-final class HeartbeatTimer {
+public final class HeartbeatTimer {
+  public static final int MAX_INTERVAL_SECONDS = 120;
+
   private static final double TEST_REQUEST_INTERVAL_COUNT = 1.5;
   private static final double TIMEOUT_INTERVAL_COUNT = 2.4;
 
@@ -18,25 +20,25 @@ final class HeartbeatTimer {
   private long lastTestRequestNanos;
   private long logoutNanos;
 
-  HeartbeatTimer(NanoClock clock) {
+  public HeartbeatTimer(NanoClock clock) {
     this.clock = clock;
   }
 
-  void start(int intervalSeconds) {
+  public void start(int intervalSeconds) {
     intervalNanos = TimeUnit.SECONDS.toNanos(intervalSeconds);
     recordReceipt();
     recordTestRequest();
   }
 
-  void recordSend() {
+  public void recordSend() {
     lastSendNanos = clock.nanoTime();
   }
 
-  void recordReceipt() {
+  public void recordReceipt() {
     lastReceiveNanos = clock.nanoTime();
   }
 
-  void recordTestRequest() {
+  public void recordTestRequest() {
     lastTestRequestNanos = clock.nanoTime();
   }
 
@@ -49,12 +51,12 @@ final class HeartbeatTimer {
     return clock.nanoTime() - logoutNanos >= LOGOUT_TIMEOUT_NANOS;
   }
 
-  boolean isHeartbeatDue() {
+  public boolean isHeartbeatDue() {
     return clock.nanoTime() - lastSendNanos >= intervalNanos;
   }
 
   /** Returns whether the firm's silence needs a TestRequest that it has not had. */
-  boolean isTestRequestDue() {
+  public boolean isTestRequestDue() {
     long dueNanos = lastReceiveNanos + (long) (TEST_REQUEST_INTERVAL_COUNT * intervalNanos);
     return clock.nanoTime() - dueNanos >= 0 && lastTestRequestNanos - dueNanos < 0;
   }
@@ -64,7 +66,7 @@ final class HeartbeatTimer {
     return clock.nanoTime() - lastTestRequestNanos >= intervalNanos;
   }
 
-  boolean isTimedOut() {
+  public boolean isTimedOut() {
     return clock.nanoTime() - lastReceiveNanos >= (long) (TIMEOUT_INTERVAL_COUNT * intervalNanos);
   }
 }

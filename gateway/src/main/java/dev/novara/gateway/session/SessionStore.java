@@ -66,6 +66,8 @@ public final class SessionStore implements MessageStore {
   /** The unsent reports before this index may have been sent already. */
   private final Counter possibleResendEndIndex;
 
+  private final Counter requiredResetFlag;
+
   public SessionStore(Store store) {
     this.store = store;
 
@@ -83,6 +85,7 @@ public final class SessionStore implements MessageStore {
     long oldCount = Math.min(oldEndNumber - 1, OLD_RETAINED_MESSAGE_COUNT);
     firstUnconfirmedIndex = store.loadCounter("first_unconfirmed_index", oldEndIndex - oldCount);
     possibleResendEndIndex = store.loadCounter("possible_resend_end_index", 0);
+    requiredResetFlag = store.loadCounter("is_reset_required", 0);
   }
 
   /** Marks the unsent reports, and all until {@link #endPossibleResends}, with PossResend. */
@@ -98,6 +101,15 @@ public final class SessionStore implements MessageStore {
 
   public boolean isMarkingPossibleResends() {
     return possibleResendEndIndex.getValue() == Long.MAX_VALUE;
+  }
+
+  /** Records that the firm may have received sequence numbers that would be used again. */
+  public void requireReset() {
+    requiredResetFlag.setValue(1);
+  }
+
+  boolean isResetRequired() {
+    return requiredResetFlag.getValue() != 0;
   }
 
   public boolean hasUnsentReports() {
@@ -246,6 +258,7 @@ public final class SessionStore implements MessageStore {
 
   /** No resend can supply the unconfirmed reports after it, so they are sent again. */
   void resetNumbers() {
+    requiredResetFlag.setValue(0);
     nextSenderNumber.setValue(1);
     nextTargetNumber.setValue(1);
     firstUpgradedNumber.setValue(1);

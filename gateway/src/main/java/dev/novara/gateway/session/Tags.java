@@ -22,5 +22,8 @@ public final class Tags {
   /** In a Logon, Y or N. */
   public static final int VENUE_STATUS = 7006;
 
+  /** In the Logon of a drop copy: the step of its first trade, or 0 for the next one. */
+  public static final int FIRST_STEP = 7007;
+
   private Tags() {}
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 
 /** Encodes stored values as JSON objects of their fields. */
 public final class Json {
@@ -17,6 +18,10 @@ public final class Json {
   private Json() {}
 
   public static byte[] encodeValue(Object value) {
+    if (value instanceof Long number) {
+      // Most values are counters.
+      return number.toString().getBytes(StandardCharsets.US_ASCII);
+    }
     try {
       return MAPPER.writeValueAsBytes(value);
     } catch (IOException exception) {

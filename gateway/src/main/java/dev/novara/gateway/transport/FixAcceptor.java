@@ -1,6 +1,5 @@
 package dev.novara.gateway.transport;
 
-import dev.novara.gateway.owner.SessionAgent;
 import dev.novara.protocol.Limits;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -36,7 +35,8 @@ public final class FixAcceptor implements AutoCloseable {
 
   private final SSLContext tlsContext;
   private final Passwords passwords;
-  private final Map<Integer, SessionAgent> agentsByLane;
+  private final Map<Integer, ? extends SessionHandler> agentsByLane;
+  private final SessionHandler dropCopies;
   private final int laneCount;
   private final LogonListener listener;
   private final Map<Connection, Logon> logons = new ConcurrentHashMap<>();
@@ -45,12 +45,14 @@ public final class FixAcceptor implements AutoCloseable {
       InetSocketAddress address,
       SSLContext tlsContext,
       Passwords passwords,
-      Map<Integer, SessionAgent> agentsByLane,
-      int laneCount) {
+      Map<Integer, ? extends SessionHandler> agentsByLane,
+      int laneCount,
+      SessionHandler dropCopies) {
     this.tlsContext = tlsContext;
     this.passwords = passwords;
     this.agentsByLane = agentsByLane;
     this.laneCount = laneCount;
+    this.dropCopies = dropCopies;
     listener = new LogonListener(address);
   }
 
@@ -67,7 +69,8 @@ public final class FixAcceptor implements AutoCloseable {
   @Override
   public void close() {
     listener.close();
-    Set.copyOf(agentsByLane.values()).forEach(SessionAgent::postShutdown);
+    Set.copyOf(agentsByLane.values()).forEach(SessionHandler::postShutdown);
+    dropCopies.postShutdown();
     long deadlineNanos = System.nanoTime() + LOGOUT_TIMEOUT.toNanos();
     while (!logons.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
@@ -78,7 +81,7 @@ public final class FixAcceptor implements AutoCloseable {
   private void checkPasswords() {
     logons.forEach(
         (connection, logon) -> {
-          if (listener.isRevoked(passwords, logon.firm(), logon.password())) {
+          if (listener.isRevoked(selectPasswords(logon), logon.firm(), logon.password())) {
             connection.abort();
           }
         });
@@ -89,7 +92,7 @@ public final class FixAcceptor implements AutoCloseable {
     try {
       if (logon.firm() < Limits.MAX_FIRMS
           && agentsByLane.containsKey(logon.firm() % laneCount)
-          && passwords.isValid(logon.firm(), logon.password())) {
+          && selectPasswords(logon).isValid(logon.firm(), logon.password())) {
         return;
       }
     } catch (IOException exception) {
@@ -98,9 +101,16 @@ public final class FixAcceptor implements AutoCloseable {
     throw new ProtocolException(failure);
   }
 
+  private Passwords selectPasswords(Logon logon) {
+    return logon.isDropCopy() ? passwords.selectDropCopies() : passwords;
+  }
+
   private synchronized void addConnection(Connection connection, Logon logon)
       throws ProtocolException {
-    if (logons.values().stream().filter(other -> other.firm() == logon.firm()).count()
+    if (logons.values().stream()
+            .filter(
+                other -> other.firm() == logon.firm() && other.isDropCopy() == logon.isDropCopy())
+            .count()
         == MAX_CONNECTIONS_PER_FIRM) {
       throw new ProtocolException(
           "firm " + logon.firm() + " has " + MAX_CONNECTIONS_PER_FIRM + " connections");
@@ -128,7 +138,10 @@ public final class FixAcceptor implements AutoCloseable {
   }
 
   private void serveSession(Connection connection, Logon logon, InputStream input) {
-    SessionAgent sessions = Objects.requireNonNull(agentsByLane.get(logon.firm() % laneCount));
+    SessionHandler sessions =
+        logon.isDropCopy()
+            ? dropCopies
+            : Objects.requireNonNull(agentsByLane.get(logon.firm() % laneCount));
     String reason = "the reading thread failed";
     Thread writer = Thread.startVirtualThread(connection::runWriter);
     try {

@@ -16,9 +16,20 @@ public final class Passwords {
   private static final int RANDOM_BYTES = 16;
 
   private final Path directory;
+  private final String suffix;
 
   public Passwords(Path directory) {
+    this(directory, ".password");
+  }
+
+  private Passwords(Path directory, String suffix) {
     this.directory = directory;
+    this.suffix = suffix;
+  }
+
+  /** Returns the passwords of the drop copies, which permit no trading. */
+  public Passwords selectDropCopies() {
+    return new Passwords(directory, ".drop-copy-password");
   }
 
   /** Gives {@code firm} a random password, unless it has a password file. */
@@ -46,6 +57,6 @@ public final class Passwords {
   }
 
   private Path getPath(int firm) {
-    return directory.resolve("firm" + firm + ".password");
+    return directory.resolve("firm" + firm + suffix);
   }
 }

@@ -54,7 +54,7 @@ public final class ModelGateway implements FirmLink {
     this.tables = tables;
     List<LaneCache> lanes =
         IntStream.range(0, tables.size())
-            .mapToObj(lane -> new LaneCache(lane, tables.size(), tables.get(lane)))
+            .mapToObj(lane -> new LaneCache(lane, tables.size(), tables.get(lane), Runnable::run))
             .toList();
     agent = new SessionAgent(createContext(random), lanes, tables.size(), acceptsDataLoss);
   }
@@ -74,6 +74,10 @@ public final class ModelGateway implements FirmLink {
 
   public static List<MemoryTable> createEmptyTables() {
     return Stream.generate(MemoryTable::new).limit(ModelVenue.LANE_COUNT).toList();
+  }
+
+  public FinalLog createLog() {
+    return new ModelLog();
   }
 
   public List<MemoryTable> copyTables() {
@@ -141,6 +145,11 @@ public final class ModelGateway implements FirmLink {
       // The replicas name the fence that precedes the first record.
       while (hasRecords && !isFence(venue.steps.get(--index).request())) {}
       return createAnswer(new Start(index + 1, hasRecords));
+    }
+
+    @Override
+    public CompletableFuture<Long> findDisconnectTimeout(int firm) {
+      return createAnswer(venue.getTimeoutNanos(firm));
     }
 
     @Override

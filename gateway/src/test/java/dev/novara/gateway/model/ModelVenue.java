@@ -7,6 +7,7 @@ import dev.novara.gateway.model.ModelBook.Request;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedEvent;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.HighResolutionClock;
@@ -54,6 +56,9 @@ public final class ModelVenue {
 
   /** The result of each request instead of the book's, such as 0 for BUSY; or -1. */
   public int forcedResultCode = -1;
+
+  /** Whether single requests get BUSY, so that later ones of their batch pass them. */
+  public BooleanSupplier isBusy = () -> false;
 
   /** The steps before this one are in no archive. */
   public long firstStoredStep = 1;
@@ -190,6 +195,7 @@ public final class ModelVenue {
         history.getFirstEntries(
             (int)
                 history.entries().stream().filter(entry -> entry.firstStep() <= keptStep).count());
+    lastEpoch = Incarnations.getInitialPromise(Incarnations.getGeneration(lastEpoch) + 1);
     startEpoch(keptStep);
   }
 
@@ -328,7 +334,7 @@ public final class ModelVenue {
         byte[] record, long header, long id, long targetId, long priceQuantity) {
       sendMessage(
           () -> {
-            int code = forcedResultCode;
+            int code = isBusy.getAsBoolean() ? 0 : forcedResultCode;
             if (code < 0) {
               long[] words = addStep(new Request(header & 0xFFFFFF, id, targetId, priceQuantity));
               code = ((FeedStep) ModelGateway.wrapRecord(words)).getResultCode();

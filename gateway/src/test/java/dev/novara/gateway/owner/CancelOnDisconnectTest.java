@@ -191,7 +191,7 @@ final class CancelOnDisconnectTest {
   @ParameterizedTest
   @ValueSource(strings = {" 34=2 141=Y", " 108=0", " 789=9", " 52=20200101-00:00:00"})
   void aRefusedLogonKeepsAnotherProgramsRegistration(String fields) {
-    simulation.logOn(simulation.createFirm(2), 0, "");
+    // It precedes the first step that the gateway reads.
     takeOverFirm(HOUR_NANOS);
     firm.connect(simulation.gateways[0], " 7001=Y" + fields);
     simulation.runUntil(() -> !firm.isConnected());

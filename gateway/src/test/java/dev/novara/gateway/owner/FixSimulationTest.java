@@ -85,6 +85,7 @@ final class FixSimulationTest {
 
     void runAndCheck() {
       simulation.hasRandomDelays = true;
+      simulation.venue.isBusy = () -> random.nextInt(10) == 0;
       for (int tick = 0; tick < TICK_COUNT; tick++) {
         injectFault();
         simulation.firms.forEach(this::runFirm);

@@ -57,6 +57,25 @@ final class RequestSchedulerTest {
   }
 
   @Test
+  void aBatchEndsBeforeARequestWhoseTargetItEnters() throws Exception {
+    LaneRequest first = addRequest(5, RequestType.LIMIT, nowNanos);
+    var earlierCancel =
+        new LaneRequest(first.command(), 1, 6, 4, RequestType.CANCEL, 4, 4, 0, 0, null);
+    var cancel = new LaneRequest(first.command(), 1, 7, 5, RequestType.CANCEL, 5, 5, 0, 0, null);
+    List.of(earlierCancel, cancel)
+        .forEach(request -> scheduler.addRequest(request, nowNanos, nowNanos));
+    for (boolean isBusy : List.of(true, false)) {
+      scheduler.offerRequests(offeredRequests::add, nowNanos);
+      scheduler.handleResponse(isBusy);
+      scheduler.offerRequests(offeredRequests::add, nowNanos);
+      scheduler.handleResponse(isBusy);
+    }
+    scheduler.offerRequests(offeredRequests::add, nowNanos);
+    assertThat(offeredRequests).containsExactly(first, earlierCancel, first, earlierCancel, cancel);
+    assertThat(failedIds).isEmpty();
+  }
+
+  @Test
   void aCancelOutlastsAFailover() throws Exception {
     addRequest(1, RequestType.MASS_CANCEL, nowNanos);
     nowNanos += 10 * TIMEOUT_NANOS;
@@ -94,7 +113,7 @@ final class RequestSchedulerTest {
         new RequestScheduler(Command.MAX_AGE.toNanos(), request -> failedIds.add(request.id()));
     addRequest(1, RequestType.LIMIT, nowNanos);
     addRequest(2, RequestType.LIMIT, nowNanos);
-    scheduler.offerRequest(offeredRequests::add, nowNanos);
+    scheduler.offerRequests(offeredRequests::add, nowNanos);
     offeredRequests.clear();
     var cancel =
         new LaneRequest(
@@ -103,7 +122,8 @@ final class RequestSchedulerTest {
 
     nowNanos += DisconnectState.TIMEOUT.toNanos();
     scheduler.handleResponse(true);
-    scheduler.offerRequest(offeredRequests::add, nowNanos);
+    scheduler.handleResponse(true);
+    scheduler.offerRequests(offeredRequests::add, nowNanos);
 
     assertThat(offeredRequests).containsExactly(cancel);
     assertThat(failedIds).containsExactly(1L, 2L);
@@ -119,8 +139,8 @@ final class RequestSchedulerTest {
   /** The lane applies cancels, and answers all other requests BUSY. */
   private void runPenalizedLane(long durationNanos) {
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += POLL_NANOS) {
-      scheduler.offerRequest(offeredRequests::add, nowNanos);
-      if (!offeredRequests.isEmpty()) {
+      scheduler.offerRequests(offeredRequests::add, nowNanos);
+      while (!offeredRequests.isEmpty()) {
         LaneRequest request = offeredRequests.removeFirst();
         scheduler.handleResponse(!request.isCancel());
         if (request.isCancel()) {

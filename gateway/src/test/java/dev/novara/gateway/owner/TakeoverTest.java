@@ -9,7 +9,10 @@ import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.status.AtomicCounter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,6 +161,28 @@ final class TakeoverTest {
   }
 
   @Test
+  void afterARestoreAFirmGetsPossResendOnWhatItMayHaveSeen() {
+    enterFirstOrder();
+    firm.disconnect();
+    simulation.runFor(10);
+    buyQuantity(2);
+    simulation.runFor(10);
+    int backupStep = venue.getLastStep();
+    simulation.logOn(firm, 0, "");
+    simulation.exchange(firm, ORDER + "11=b", "150=F 97=", "150=0");
+    venue.restoreLog(backupStep);
+    simulation.runUntil(() -> !firm.isConnected());
+
+    simulation.logOn(firm, 1, " 141=Y");
+    simulation.expectReports(firm, "150=0 11=a 97=Y", "150=F 32=2 97=Y");
+    simulation.exchange(firm, ORDER + "11=b 97=Y", "35=j 58=forgotten_cl_ord_id");
+    buyQuantity(3);
+    simulation.expectReports(firm, "150=F 32=3 97=");
+    firm.disconnect();
+    simulation.logOn(firm, 0, "");
+  }
+
+  @Test
   void stepsThatAreInNoArchiveNeedACacheOrTheOperatorsConsent() {
     enterFirstOrder();
     simulation.runFor(1000);
@@ -228,7 +253,9 @@ final class TakeoverTest {
     simulation.logOn(firm, 0, "");
     for (int count = 1; count <= 1000; count++) {
       firm.send(ORDER + "11=" + count);
-      simulation.runFor(3);
+      if (count % 50 == 0) {
+        simulation.runFor(10);
+      }
     }
     simulation.runUntil(() -> firm.reports.size() == 1000);
     firm.reports.clear();
@@ -239,6 +266,21 @@ final class TakeoverTest {
     simulation.runUntil(() -> !other.reports.isEmpty());
     assertThat((long) firm.reports.size()).isLessThan(orderCount / 2);
     simulation.runUntil(() -> firm.reports.size() == orderCount);
+  }
+
+  @Test
+  void aBurstOfManyFirmsIsTakenInShortCycles() {
+    List<SimulatedFirm> firms = IntStream.range(1, 41).mapToObj(simulation::createFirm).toList();
+    firms.forEach(other -> simulation.logOn(other, 0, ""));
+    firms.forEach(other -> IntStream.range(0, 60).forEach(id -> other.send(ORDER + "11=" + id)));
+    AtomicCounter messageCount =
+        simulation.gateways[0].counters.getCounter("fix_received_messages_total");
+    while (firms.stream().anyMatch(other -> other.reports.size() < 60)) {
+      long previousCount = messageCount.get();
+      simulation.tick();
+      assertThat(messageCount.get() - previousCount).isLessThanOrEqualTo(8L * firms.size());
+    }
+    assertThat(venue.countSteps(OrderType.LIMIT)).isEqualTo(60L * firms.size());
   }
 
   private void enterFirstOrder() {

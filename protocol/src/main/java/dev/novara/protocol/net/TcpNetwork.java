@@ -48,6 +48,9 @@ public final class TcpNetwork implements Network {
   /** Inbound connections with one key. One more closes the oldest, which may be half-open. */
   static final int MAX_CONNECTIONS_PER_PEER = 16;
 
+  /** That limit for a gateway, which has a feed for each session thread and each drop copy. */
+  private static final int MAX_CONNECTIONS_PER_GATEWAY = 512;
+
   /** Inbound connections of firms and lanes. On a feed port their send queues take 2 GiB. */
   private static final int MAX_PARTICIPANT_CONNECTIONS = 8192;
 
@@ -313,7 +316,9 @@ public final class TcpNetwork implements Network {
         connection.abort("too many connections");
         return false;
       }
-      closeOldestInbound(hasSameKey, MAX_CONNECTIONS_PER_PEER);
+      boolean isGateway = connection.getPeer().role() == Principal.Role.GATEWAY;
+      closeOldestInbound(
+          hasSameKey, isGateway ? MAX_CONNECTIONS_PER_GATEWAY : MAX_CONNECTIONS_PER_PEER);
     }
     connection.setBuffers(freeBuffers.isEmpty() ? allocateBuffers() : freeBuffers.pop());
     return true;

@@ -1,0 +1,228 @@
+package dev.novara.gateway.dropcopy;
+
+import dev.novara.client.feed.FeedException;
+import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.gateway.log.FinalLog;
+import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.session.HeartbeatTimer;
+import dev.novara.gateway.session.Tags;
+import dev.novara.gateway.transport.Connection;
+import dev.novara.gateway.transport.Logon;
+import java.lang.System.Logger.Level;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.EpochMicroClock;
+import org.agrona.concurrent.NanoClock;
+import quickfix.FixVersions;
+import quickfix.Message;
+import quickfix.field.*;
+
+/**
+ * One drop copy connection. It stores nothing and binds nothing, so it never affects the firm's
+ * trading: its sequence numbers start at 1, and the firm names the step from which it continues.
+ * One thread uses it.
+ */
+public final class DropCopySession implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(DropCopySession.class.getName());
+  private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_ECHOED_LENGTH = 128;
+
+  private final Logon logon;
+  private final Connection connection;
+  private final FinalLog log;
+  private final TradeReports reports;
+  private final HeartbeatTimer timer;
+  private final EpochMicroClock utcClock;
+  private final CompletableFuture<Long> finalStepQuery;
+  private int nextNumber = 1;
+  private boolean isLoggedOn;
+
+  /** It closes {@code log}, which has the firm's lane. */
+  public DropCopySession(
+      Logon logon,
+      Connection connection,
+      FinalLog log,
+      Instrument instrument,
+      NanoClock clock,
+      EpochMicroClock utcClock) {
+    this.logon = logon;
+    this.connection = connection;
+    this.log = log;
+    this.utcClock = utcClock;
+    reports = new TradeReports(logon.firm(), instrument);
+    timer = new HeartbeatTimer(clock);
+    finalStepQuery = log.findFinalStep();
+  }
+
+  public boolean isEnded() {
+    return !connection.isOpen();
+  }
+
+  /** The firm's messages wait until then. */
+  public boolean isLoggedOn() {
+    return isLoggedOn;
+  }
+
+  /** Waits briefly for trades, and sends what is due. Returns false if it could not wait. */
+  public boolean poll() {
+    boolean canWait = isLoggedOn && !connection.isCongested();
+    try {
+      if (!isLoggedOn && finalStepQuery.isDone()) {
+        answerLogon();
+      } else if (isLoggedOn) {
+        sendReports();
+        checkTimers();
+      }
+    } catch (FeedException | HistoryDivergedException exception) {
+      logOut(String.valueOf(exception.getMessage()));
+    }
+    connection.prepareFlush().run();
+    return canWait;
+  }
+
+  /** Incoming sequence numbers are not checked, because no message changes anything. */
+  public void receiveMessage(Message message) {
+    timer.recordReceipt();
+    connection.countProcessedInput();
+    String type = message.getHeader().getOptionalString(MsgType.FIELD).orElse("");
+    switch (type) {
+      case MsgType.HEARTBEAT,
+          MsgType.SEQUENCE_RESET,
+          MsgType.REJECT,
+          MsgType.BUSINESS_MESSAGE_REJECT -> {}
+      case MsgType.TEST_REQUEST -> {
+        Message heartbeat = createMessage(MsgType.HEARTBEAT);
+        message
+            .getOptionalString(TestReqID.FIELD)
+            .filter(id -> !id.isEmpty() && id.length() <= MAX_ECHOED_LENGTH)
+            .ifPresent(id -> heartbeat.setString(TestReqID.FIELD, id));
+        sendMessage(heartbeat);
+      }
+      case MsgType.LOGOUT -> logOut("");
+      case MsgType.RESEND_REQUEST, MsgType.LOGON ->
+          logOut(
+              "a drop copy resends nothing: log on again, with the first missing step in tag "
+                  + Tags.FIRST_STEP);
+      default -> logOut("a drop copy is read-only");
+    }
+  }
+
+  /** Sends a Logout, and ends the connection. */
+  public void logOut(String reason) {
+    Message logout = createMessage(MsgType.LOGOUT);
+    if (!reason.isEmpty()) {
+      logout.setString(Text.FIELD, reason.replaceAll("\\P{Print}", " "));
+      LOGGER.log(Level.WARNING, "ending a drop copy of firm " + logon.firm() + ": " + reason);
+    }
+    sendMessage(logout);
+    connection.disconnect();
+  }
+
+  @Override
+  public void close() {
+    finalStepQuery.cancel(false);
+    log.close();
+    connection.disconnect();
+    connection.prepareFlush().run();
+  }
+
+  private void answerLogon() {
+    Message request = logon.message();
+    long intervalSeconds = parseNumber(request, HeartBtInt.FIELD, -1);
+    long requestedStep = parseNumber(request, Tags.FIRST_STEP, 0);
+    if (finalStepQuery.isCompletedExceptionally()) {
+      logOut("the replicas do not answer");
+    } else if (!request.getOptionalString(ResetSeqNumFlag.FIELD).orElse("").equals("Y")) {
+      logOut("the Logon of a drop copy must have ResetSeqNumFlag(141)=Y");
+    } else if (intervalSeconds < 1 || intervalSeconds > HeartbeatTimer.MAX_INTERVAL_SECONDS) {
+      logOut("HeartBtInt(108) must be from 1 to " + HeartbeatTimer.MAX_INTERVAL_SECONDS);
+    } else if (requestedStep < 0 || requestedStep > finalStepQuery.resultNow() + 1) {
+      logOut(
+          "tag %d must be from 0 to %d".formatted(Tags.FIRST_STEP, finalStepQuery.resultNow() + 1));
+    } else {
+      startSession(
+          (int) intervalSeconds,
+          requestedStep == 0 ? finalStepQuery.resultNow() + 1 : requestedStep);
+    }
+  }
+
+  private void startSession(int intervalSeconds, long firstStep) {
+    isLoggedOn = true;
+    timer.start(intervalSeconds);
+    log.subscribe(firstStep, reports);
+    Message reply = createMessage(MsgType.LOGON);
+    reply.setInt(EncryptMethod.FIELD, EncryptMethod.NONE_OTHER);
+    reply.setInt(HeartBtInt.FIELD, intervalSeconds);
+    reply.setBoolean(ResetSeqNumFlag.FIELD, true);
+    if (logon.message().isSetField(Tags.FIRST_STEP)) {
+      reply.setString(Tags.FIRST_STEP, Long.toString(firstStep));
+    }
+    sendMessage(reply);
+  }
+
+  /** The trades of a firm that does not read stay on the replicas. */
+  private void sendReports() {
+    boolean hasPolled = false;
+    while (!connection.isCongested()) {
+      Message report = reports.pollReport();
+      if (report != null) {
+        sendMessage(report);
+      } else if (hasPolled) {
+        return;
+      } else {
+        hasPolled = true;
+        log.poll(connection.needsFlush() ? 0 : WAIT_NANOS);
+      }
+    }
+  }
+
+  private void checkTimers() {
+    if (timer.isTimedOut()) {
+      logOut("Timed out waiting for heartbeat");
+    } else if (timer.isTestRequestDue()) {
+      timer.recordTestRequest();
+      Message request = createMessage(MsgType.TEST_REQUEST);
+      request.setInt(TestReqID.FIELD, nextNumber);
+      sendMessage(request);
+    } else if (timer.isHeartbeatDue()) {
+      sendMessage(createMessage(MsgType.HEARTBEAT));
+    }
+  }
+
+  private void sendMessage(Message message) {
+    if (connection.isDisconnected()) {
+      return;
+    }
+    Instant now = Instant.EPOCH.plus(utcClock.microTime(), ChronoUnit.MICROS);
+    Message.Header header = message.getHeader();
+    header.setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
+    header.setString(SenderCompID.FIELD, Logon.DROP_COPY_COMP_ID);
+    header.setString(TargetCompID.FIELD, Logon.FIRM_COMP_ID_PREFIX + logon.firm());
+    header.setInt(MsgSeqNum.FIELD, nextNumber++);
+    header.setUtcTimeStamp(SendingTime.FIELD, LocalDateTime.ofInstant(now, ZoneOffset.UTC), true);
+    timer.recordSend();
+    connection.send(message.toString());
+    if (nextNumber == Integer.MAX_VALUE - 1) {
+      logOut("the sequence numbers are exhausted");
+    }
+  }
+
+  private static Message createMessage(String type) {
+    var message = new Message();
+    message.getHeader().setString(MsgType.FIELD, type);
+    return message;
+  }
+
+  /** Returns -1 for a value that is no number. */
+  private static long parseNumber(Message message, int tag, long defaultValue) {
+    try {
+      return message.getOptionalString(tag).map(Long::parseLong).orElse(defaultValue);
+    } catch (NumberFormatException _) {
+      return -1;
+    }
+  }
+}
