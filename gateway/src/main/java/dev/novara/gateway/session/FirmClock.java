@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
+import quickfix.FieldException;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.field.MsgType;
@@ -155,12 +156,14 @@ final class FirmClock {
   }
 
   /** Returns what the TransactTime of {@code request} shows. */
-  RequestOrigin findOrigin(Message request) throws FieldNotFound {
-    if (!request.isSetField(TransactTime.FIELD)) {
+  RequestOrigin findOrigin(Message request) {
+    long millis;
+    try {
+      millis = request.getUtcTimeStamp(TransactTime.FIELD).toInstant(ZoneOffset.UTC).toEpochMilli();
+    } catch (FieldNotFound | FieldException _) {
+      // A status request has none, and QuickFIX/J cannot parse the valid year 0.
       return RequestOrigin.MAYBE_AFTER_RESET;
     }
-    long millis =
-        request.getUtcTimeStamp(TransactTime.FIELD).toInstant(ZoneOffset.UTC).toEpochMilli();
     // It may have been truncated to whole seconds.
     long latestMillis = millis % 1000 == 0 ? millis + 999 : millis;
     return latestMillis < store.resetTimeMillis.getValue()
