@@ -55,6 +55,13 @@ A cluster that never changes a member therefore opens no further connection. The
 
 A thread inherits its creator's CPUs and priority, so the pinned threads hand these tasks to a launcher that starts with the process.
 
+## Adding and removing
+
+An epoch's owner was computed from the count of sequencers, which an addition changes. Safety never depended on it (`SHARED_EPOCH` in Spin), but a standby could have watched the wrong process, and taken over when that one was down.
+A schedule of counts in the list was rejected, because a restore can return to epochs before its entries. Owners now come from the sequencers' reports, the count grows with the first report of a new index, and a guard names its sequencer by the seat.
+
+A removed server keeps its table. Deleting it would renumber the later servers, and change the seats of its lane directory under running clients.
+
 ## Limits
 
 - A cluster of 0.5.0 has no verification key of the operator. Its X25519 key could sign, but that needs curve code that no library of ours offers. `public.keys` must be copied once instead.

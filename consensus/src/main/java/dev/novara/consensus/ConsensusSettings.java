@@ -153,17 +153,13 @@ public record ConsensusSettings(
     return 20 * electionTimeoutNanos;
   }
 
-  /** Returns the index of the only sequencer that may be a candidate for {@code epoch}. */
-  public int getEpochOwner(int epoch) {
-    return getEpochOwner(epoch, sequencerCount);
-  }
-
+  /** Returns the index of the sequencer that may be a candidate for {@code epoch}. */
   public static int getEpochOwner(int epoch, int sequencerCount) {
     return Math.floorMod(epoch - 1, sequencerCount);
   }
 
   /** Returns the lowest epoch above {@code epoch} for which a sequencer is a candidate. */
-  public int getNextEpoch(int epoch, int sequencerIndex) {
+  public static int getNextEpoch(int epoch, int sequencerIndex, int sequencerCount) {
     int nextEpoch = Math.addExact(epoch, 1 + Math.floorMod(sequencerIndex - epoch, sequencerCount));
     return Incarnations.isInitialPromise(nextEpoch) ? nextEpoch + sequencerCount : nextEpoch;
   }

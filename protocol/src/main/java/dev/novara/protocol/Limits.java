@@ -22,5 +22,7 @@ public final class Limits {
   /** Guard processes on one lane directory. */
   public static final int MAX_GUARDS = 4;
 
+  public static final int MAX_SEQUENCERS = 16;
+
   private Limits() {}
 }

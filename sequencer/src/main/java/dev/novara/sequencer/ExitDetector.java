@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Detects the exit of the sequencer that the decision word names. It maps no lane file. */
 final class ExitDetector implements AutoCloseable {
   private final ControlBlock control;
-  private final IntFunction<Path> countersPathOfEpoch;
+  private final IntFunction<Path> countersPathOfSeat;
   private int watchedEpoch;
   private @Nullable ProcessMonitor replicationThread;
 
-  ExitDetector(ControlBlock control, IntFunction<Path> countersPathOfEpoch) {
+  ExitDetector(ControlBlock control, IntFunction<Path> countersPathOfSeat) {
     this.control = control;
-    this.countersPathOfEpoch = countersPathOfEpoch;
+    this.countersPathOfSeat = countersPathOfSeat;
   }
 
   /** Returns the epoch of a sequencer that has exited, once, and otherwise 0. */
@@ -30,7 +30,7 @@ final class ExitDetector implements AutoCloseable {
     if (epoch != watchedEpoch) {
       watchedEpoch = epoch;
       close();
-      replicationThread = openThreadMonitor();
+      replicationThread = openThreadMonitor(seat);
     }
     if (replicationThread == null || !replicationThread.hasExited()) {
       return 0;
@@ -40,9 +40,9 @@ final class ExitDetector implements AutoCloseable {
   }
 
   /** Returns null if the process is not visible from here. The replicas' detection then applies. */
-  private @Nullable ProcessMonitor openThreadMonitor() {
+  private @Nullable ProcessMonitor openThreadMonitor(int seat) {
     try {
-      Counters.Snapshot counters = Counters.read(countersPathOfEpoch.apply(watchedEpoch));
+      Counters.Snapshot counters = Counters.read(countersPathOfSeat.apply(seat));
       return counters
           .findProcess()
           .flatMap(_ -> ProcessMonitor.openThread(counters.processId(), ReplicationAgent.ROLE_NAME))

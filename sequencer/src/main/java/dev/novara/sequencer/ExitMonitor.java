@@ -41,11 +41,15 @@ public final class ExitMonitor implements Agent {
   private final long pollNanos;
 
   private ExitMonitor(
-      ClusterConfig config, ControlBlock control, SessionRecordReader records, Network network) {
+      ClusterConfig config,
+      int[] sequencersBySeat,
+      ControlBlock control,
+      SessionRecordReader records,
+      Network network) {
     var settings = ConsensusSettings.from(config);
     detector =
         new ExitDetector(
-            control, epoch -> config.getCountersPath("sequencer" + settings.getEpochOwner(epoch)));
+            control, seat -> config.getCountersPath("sequencer" + sequencersBySeat[seat]));
     this.network = network;
     sender = new ExitReportSender(settings, network, SystemNanoClock.INSTANCE);
     pollReporter =
@@ -102,7 +106,8 @@ public final class ExitMonitor implements Agent {
     resources
         .add(new AgentThreads())
         .startWithShortSlice(
-            new ExitMonitor(config, control, records, network), NoOpIdleStrategy.INSTANCE);
+            new ExitMonitor(config, localIndexes, control, records, network),
+            NoOpIdleStrategy.INSTANCE);
   }
 
   @Override

@@ -33,6 +33,7 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
   private final EventFiles eventFiles;
 
   private int watchedEpoch;
+  private int watchedIndex;
   private @Nullable LocalSequencer localSequencer;
 
   LocalFailureDetector(
@@ -50,10 +51,12 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
 
   @Override
   public boolean hasFailed(int epoch, long nowNanos) {
-    if (epoch != watchedEpoch) {
+    int index = reports.findEpochOwner(epoch);
+    if (epoch != watchedEpoch || index != watchedIndex) {
       watchedEpoch = epoch;
+      watchedIndex = index;
       close();
-      localSequencer = findLocalSequencer(settings.getEpochOwner(epoch), nowNanos);
+      localSequencer = findLocalSequencer(index, nowNanos);
     }
     if (localSequencer != null && reports.isEpochOfOtherLanes(epoch, nowNanos)) {
       // The local process only shares its key with the leader, as on a host that was replaced.
@@ -79,6 +82,10 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
 
   /** Returns null unless the sequencer uses these lanes, and its process is visible from here. */
   private @Nullable LocalSequencer findLocalSequencer(int index, long nowNanos) {
+    if (index >= config.sequencers().size()) {
+      // An added sequencer has lanes of its own.
+      return null;
+    }
     int ownIndex = ownReport.getSequencerIndex();
     ClusterConfig.Sequencer own = config.sequencers().get(ownIndex);
     ClusterConfig.Sequencer other = config.sequencers().get(index);

@@ -22,7 +22,7 @@ final class ExitDetectorTest {
   @Timeout(60)
   void reportsTheEpochOfTheNamedSeatOnceAfterItsExit(@TempDir Path directory)
       throws InterruptedException {
-    Counters.create(directory.resolve("epoch7"));
+    Counters.create(directory.resolve("seat1"));
     var start = new CompletableFuture<Boolean>();
     var exit = new CompletableFuture<Boolean>();
     Thread.ofPlatform()
@@ -39,7 +39,7 @@ final class ExitDetectorTest {
       long address = arena.allocate(ControlBlock.SIZE_BYTES, 64).address();
       ControlBlock control =
           ControlBlock.initialize(SharedMemory.DIRECT, address, settings, 1, 1, 0);
-      var detector = new ExitDetector(control, epoch -> directory.resolve("epoch" + epoch));
+      var detector = new ExitDetector(control, seat -> directory.resolve("seat" + seat));
       assertThat(detector.pollExitedEpoch()).isZero();
       control.writeSeatEpoch(1, 7);
       control.writeNotification(DecisionWord.pack(0, 0, 1));

@@ -1,6 +1,7 @@
 package dev.novara.cli.members;
 
 import dev.novara.cli.control.ControlOptions;
+import dev.novara.cluster.command.EnumNames;
 import dev.novara.cluster.config.ClusterFileEditor;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "member",
     description =
-        "Replaces servers and their keys, while the cluster serves. Each command can be repeated.")
+        "Replaces, adds or removes servers and rotates keys, while the cluster serves. Each command can be repeated.")
 public final class MemberCommand {
   @Command(
       name = "replace",
@@ -93,6 +94,103 @@ public final class MemberCommand {
     System.out.printf(
         "The old key of %s is revoked. Copy %s to each other host that uses it.%n",
         name, KeyDirectory.open(config.keyDirectory()).getKeyPath(holder));
+  }
+
+  @Command(
+      name = "add",
+      description = {
+        "Adds a sequencer, with lanes and guards of its own, or a gateway.",
+        "Start it afterwards; no other process restarts."
+      })
+  void addServer(
+      @Mixin ControlOptions control,
+      @Parameters(paramLabel = "ROLE", description = "sequencer or gateway.") String roleName,
+      @Mixin AddressOptions address) {
+    Role role =
+        switch (roleName) {
+          case "sequencer" -> Role.SEQUENCER;
+          case "gateway" -> Role.GATEWAY;
+          default ->
+              throw new NovaraException(
+                  "ROLE must be sequencer or gateway, but is "
+                      + roleName
+                      + "; a cluster always has five replicas");
+        };
+    ClusterConfig config = control.readConfig();
+    var member = new Member(role, Members.listByRole(config, role).size());
+    Principal server = member.toPrincipal();
+    try (var change = new MemberChange(config, server, control.getTimeout())) {
+      MemberEditor editor = change.getEditor();
+      var last = new Member(role, Math.max(0, member.index() - 1));
+      if (member.index() > 0 && editor.hasPendingFirstKey(last.toPrincipal())) {
+        // An interrupted command has written the cluster file.
+        editor.releaseKey(last.toPrincipal());
+        printStartInstructions(control, last);
+        return;
+      }
+      var clusterFile = new ClusterFileEditor(control.getConfigFile());
+      ClusterConfig newConfig = NewServer.appendTables(config, member, address, clusterFile);
+      ServerMove.checkOthersKeepTheirAddresses(config, newConfig, member);
+      change.synchronizeServers();
+      if (editor.getList().getEntry(server).version() != 0 && !editor.hasPendingKey(server)) {
+        throw new NovaraException(
+            "%s exists, so this host's cluster file is outdated; copy the current one"
+                .formatted(member.getName()));
+      }
+      editor.changeKey(server, true, List.of(ServerMove.getAddress(newConfig, member)));
+      change.publishChange();
+      clusterFile.writeChanges();
+      editor.releaseKey(server);
+    }
+    printStartInstructions(control, member);
+  }
+
+  @Command(
+      name = "remove",
+      description = "Revokes the key of a sequencer or a gateway, whose process then stops.")
+  void removeServer(
+      @Mixin ControlOptions control,
+      @Parameters(paramLabel = "NAME", description = "The server, such as sequencer2.")
+          String name) {
+    ClusterConfig config = control.readConfig();
+    Member member = Members.getMember(config, name);
+    Principal server = member.toPrincipal();
+    if (member.role() == Role.REPLICA) {
+      throw new NovaraException("a cluster always has five replicas; use 'novara member replace'");
+    }
+    try (var change = new MemberChange(config, server, control.getTimeout())) {
+      change.synchronizeServers();
+      if (!change.getEditor().getList().getEntry(server).isRemoved()) {
+        if (Members.listCurrent(config).stream()
+            .noneMatch(other -> other.role() == member.role() && !other.equals(member))) {
+          throw new NovaraException(
+              "nothing has changed, because the venue cannot trade without its last "
+                  + EnumNames.toLowerCase(member.role()));
+        }
+        change.prepareAbsence();
+        change.getEditor().removeMember(server);
+        change.publishChange();
+      }
+    }
+    System.out.printf(
+        "%s is removed. Keep its table in the cluster file, because the later ones are numbered by position.%n",
+        name);
+  }
+
+  private static void printStartInstructions(ControlOptions control, Member member) {
+    ClusterConfig config = control.readConfig();
+    List<Member> processes =
+        member.role() == Role.SEQUENCER
+            ? Members.listLaneResponders(config, member)
+            : List.of(member);
+    System.out.printf(
+        "%s is added. Copy %s to every host, and %s.key, members and public.keys of %s to %s. Then start %s there.%n",
+        member.getName(),
+        control.getConfigFile(),
+        member.getName(),
+        config.keyDirectory(),
+        Members.getHost(config, member),
+        String.join(" and ", processes.stream().map(Member::getName).toList()));
   }
 
   @Command(name = "list", description = "Prints the changes that this host's members file records.")

@@ -10,7 +10,6 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.net.MemberEntry;
 import dev.novara.protocol.net.MemberEntry.Address;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -30,23 +29,17 @@ final class ServerMove {
   ServerMove(
       ClusterConfig config, Member member, AddressOptions options, ClusterFileEditor clusterFile) {
     this.member = member;
-    if ((options.port != null && member.role() == Role.SEQUENCER)
-        || (options.feedPort != null && member.role() != Role.REPLICA)) {
-      throw new NovaraException(
-          member.getName() + " has no " + (options.feedPort == null ? "--port" : "--feed-port"));
-    }
+    options.checkAppliesTo(member);
     oldAddress = getAddress(config, member);
     String host = options.host;
     isAddressGiven = host != null || options.port != null || options.feedPort != null;
     companions =
         member.role() == Role.SEQUENCER && host != null && !host.equals(oldAddress.host())
-            ? listCompanions(config)
+            ? Members.listLaneResponders(config, member).stream()
+                .filter(other -> !other.equals(member))
+                .toList()
             : List.of();
     if (host != null) {
-      if (!host.matches("[\\p{Alnum}._:%-]{1,253}")) {
-        throw new NovaraException(
-            "--host must be a host name or an IP address, but is \"" + host + "\"");
-      }
       Stream.concat(Stream.of(member), companions.stream())
           .forEach(moved -> clusterFile.setValue(moved, "host", host));
     }
@@ -56,7 +49,22 @@ final class ServerMove {
     if (options.feedPort != null) {
       clusterFile.setValue(member, "feed_port", options.feedPort);
     }
-    newAddress = getAddress(clusterFile.validateChanges(), member);
+    ClusterConfig newConfig = clusterFile.validateChanges();
+    checkOthersKeepTheirAddresses(config, newConfig, member);
+    newAddress = getAddress(newConfig, member);
+  }
+
+  /** A gateway's default ingress port is the next one that the cluster file does not use. */
+  static void checkOthersKeepTheirAddresses(
+      ClusterConfig config, ClusterConfig newConfig, Member changed) {
+    for (Member gateway : Members.listByRole(config, Role.GATEWAY)) {
+      if (!gateway.equals(changed)
+          && !getAddress(config, gateway).equals(getAddress(newConfig, gateway))) {
+        throw new NovaraException(
+            "this would change the default ingress port of %s; first add ingress_ports = %s to its table"
+                .formatted(gateway.getName(), getAddress(config, gateway).ports()));
+      }
+    }
   }
 
   String getNewHost() {
@@ -110,24 +118,6 @@ final class ServerMove {
                 .formatted(member.getName(), port));
       }
     }
-  }
-
-  private List<Member> listCompanions(ClusterConfig config) {
-    Path laneDirectory = config.sequencers().get(member.index()).laneDirectory();
-    return Members.listAll(config).stream()
-        .filter(
-            other ->
-                !other.equals(member) && Members.getHost(config, other).equals(oldAddress.host()))
-        .filter(
-            other ->
-                switch (other.role()) {
-                  case SEQUENCER ->
-                      config.sequencers().get(other.index()).laneDirectory().equals(laneDirectory);
-                  case GUARD ->
-                      config.guards().get(other.index()).laneDirectory().equals(laneDirectory);
-                  default -> false;
-                })
-        .toList();
   }
 
   static Address getAddress(ClusterConfig config, Member member) {

@@ -82,7 +82,7 @@ public final class ClusterCommand implements Callable<Integer> {
       hasFailed = true;
       throw exception;
     }
-    for (Member member : Members.listAll(cluster.getConfig())) {
+    for (Member member : cluster.getMembers()) {
       ChildProcess child = cluster.getProcess(member);
       var unused = child.getProcess().onExit().thenRun(() -> reportExit(child));
     }
@@ -102,7 +102,7 @@ public final class ClusterCommand implements Callable<Integer> {
       System.err.println(file + " exists, so the options of a new cluster are ignored.");
     }
     ClusterConfig config = ClusterFile.read(file);
-    for (Member member : Members.listAll(config)) {
+    for (Member member : Members.listCurrent(config)) {
       String host = Members.getHost(config, member);
       if (!Members.isLocalHost(host)) {
         throw new NovaraException(

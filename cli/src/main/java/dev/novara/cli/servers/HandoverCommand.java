@@ -5,7 +5,6 @@ import dev.novara.cluster.command.ControlSender;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
-import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import java.util.concurrent.Callable;
@@ -39,11 +38,11 @@ public final class HandoverCommand implements Callable<Integer> {
       pinSequencer(config, Members.getMember(config, targetName));
       return 0;
     }
-    var settings = ConsensusSettings.from(config);
+
     try (var sender = new ControlSender(config, TIMEOUT_SECONDS)) {
       ControlSender.Handover result = sender.sendHandover();
-      int oldIndex = settings.getEpochOwner(result.oldEpoch());
-      int newIndex = settings.getEpochOwner(result.newEpoch());
+      int oldIndex = result.oldIndex();
+      int newIndex = result.newIndex();
       if (newIndex == oldIndex) {
         System.out.printf(
             "No standby took over: sequencer%d is active again, in epoch %d.%n",

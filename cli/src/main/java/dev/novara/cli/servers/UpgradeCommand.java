@@ -8,6 +8,7 @@ import dev.novara.consensus.messages.SequencerReport;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.net.MemberList;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.ServerProbe;
 import java.io.IOException;
@@ -110,6 +111,19 @@ public final class UpgradeCommand {
         servers.add(probeServer(access, Principal.ofGateway(index), gateway.getIngressAddress(0)));
       }
     }
+    MemberList members = access.credentials().getMembers();
+    servers.removeIf(server -> members.getEntry(server.principal).isRemoved());
+    members.getEntries().stream()
+        .filter(
+            entry ->
+                !entry.isRemoved()
+                    && entry.principal().role() != Principal.Role.OPERATOR
+                    && servers.stream()
+                        .noneMatch(server -> server.principal.equals(entry.principal())))
+        .toList()
+        .forEach(
+            entry ->
+                servers.add(new Server(entry.principal(), 0, "this host's cluster file lacks it")));
     return servers;
   }
 

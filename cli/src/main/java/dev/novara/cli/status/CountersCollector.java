@@ -29,7 +29,7 @@ public final class CountersCollector implements MultiCollector {
     this.config = config;
     memberCache =
         new LocalMemberCache(
-            Members.listAll(config),
+            Members.listCurrent(config),
             member -> ProcessObservation.isLocal(config, member),
             task -> Thread.ofPlatform().name("host-lookup").daemon().start(task));
   }
@@ -38,7 +38,7 @@ public final class CountersCollector implements MultiCollector {
   public MetricSnapshots collect() {
     Map<String, MetricFamily> familiesByName = new TreeMap<>();
     List<Member> localMembers = memberCache.getLocalMembers();
-    for (Member member : Members.listAll(config)) {
+    for (Member member : Members.listCurrent(config)) {
       ProcessObservation process = ProcessObservation.read(config, member, localMembers::contains);
       if (process.state() == ProcessState.REMOTE) {
         continue;

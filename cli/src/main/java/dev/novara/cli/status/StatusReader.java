@@ -79,7 +79,7 @@ public final class StatusReader implements AutoCloseable {
               return System.nanoTime() - deadlineNanos < 0 ? queries.getStatuses() : null;
             });
     List<ProcessObservation> processes =
-        Members.listAll(config).stream()
+        Members.listCurrent(config).stream()
             .map(member -> observeProcess(member, finalStep).checkLaneDirectory(config))
             .map(
                 process -> process.checkRemoteGateway(config, new GatewayProbe(timeout)::probePort))

@@ -13,11 +13,13 @@ import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.ChildProcess;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.FreePorts;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.cluster.launch.ServerCommands;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.MemberEditor;
@@ -167,6 +169,52 @@ class MemberCommandTest {
     assertThat(getKeyDirectory(operatorFile).resolve("replica2.key")).hasContent(pendingKey);
     startOnNewHost(REPLICA);
     load.assertNothingIsRevoked();
+  }
+
+  @Test
+  void addedSequencerLeadsAndIsRemovedAgain() throws Exception {
+    assertThat(runCommand("member", "add", "sequencer").assertSuccess())
+        .contains("sequencer2 and guard2");
+    Path newHost = createHost(operatorFile);
+    ChildProcess sequencer = startAddedProcess(new Member(Role.SEQUENCER, 2), newHost);
+    ChildProcess guard = startAddedProcess(new Member(Role.GUARD, 2), newHost);
+    waitUntilHealthy();
+
+    runCommand("handover", "--to", "sequencer2").assertSuccess();
+    runCommand("member", "remove", "sequencer2").assertSuccess();
+    assertThat(sequencer.getProcess().waitFor(TIMEOUT)).isTrue();
+    guard.kill();
+    runCommand("member", "remove", "sequencer1").assertSuccess();
+    runCommand("member", "remove", "sequencer1").assertSuccess();
+
+    runCommand("member", "remove", "sequencer0").assertUserError("last sequencer");
+    runCommand("member", "remove", "replica0").assertUserError("five replicas");
+    waitUntilHealthy();
+    load.assertNothingIsRevoked();
+  }
+
+  private ChildProcess startAddedProcess(Member member, Path configFile) {
+    return cluster
+        .getSupervisor()
+        .start(
+            member.getName(),
+            ServerCommands.PRODUCTION.createCommand(
+                cluster.getConfig(),
+                member,
+                List.of(
+                    "--config",
+                    configFile.toString(),
+                    "--index",
+                    Integer.toString(member.index()))),
+            CpuAffinity.getAllowedCpus(),
+            cluster.getDirectory().resolve(member.getName() + ".log"));
+  }
+
+  private void waitUntilHealthy() {
+    await()
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .untilAsserted(() -> runCommand("status").assertSuccess());
   }
 
   private void startOnNewHost(Member member) throws IOException {

@@ -33,8 +33,8 @@ public final class ControlSender implements AutoCloseable {
   private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
-  /** The epochs before and after a handover. Without a standby, one sequencer owns both. */
-  public record Handover(int oldEpoch, int newEpoch) {}
+  /** The sequencers before and after a handover, which are one if no standby took over. */
+  public record Handover(int oldIndex, int newIndex, int newEpoch) {}
 
   private final Network network;
   private final ControlClient client;
@@ -69,9 +69,18 @@ public final class ControlSender implements AutoCloseable {
   /** Blocks until the start of a later epoch is final. */
   public Handover sendHandover() {
     int oldEpoch = waitForEpochAbove(0, "no sequencer is active");
+    int oldIndex = findEpochOwner(oldEpoch);
     client.requestHandover(oldEpoch, Proposer.ANY_STANDBY);
-    return new Handover(
-        oldEpoch, waitForEpochAbove(oldEpoch, "no sequencer took over from epoch " + oldEpoch));
+    int newEpoch = waitForEpochAbove(oldEpoch, "no sequencer took over from epoch " + oldEpoch);
+    return new Handover(oldIndex, findEpochOwner(newEpoch), newEpoch);
+  }
+
+  private int findEpochOwner(int epoch) {
+    return readReports().stream()
+        .filter(report -> report.holdsEpoch() && report.getEpoch() == epoch)
+        .mapToInt(SequencerReport::getSequencerIndex)
+        .findFirst()
+        .orElse(ConsensusSettings.getEpochOwner(epoch, settings.sequencerCount()));
   }
 
   /** Blocks until the sequencer {@code targetIndex} is pinned and serves, and returns its epoch. */

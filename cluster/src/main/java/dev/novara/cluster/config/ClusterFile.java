@@ -30,7 +30,6 @@ public final class ClusterFile {
   private static final int MAX_FINALITY_BOUND_MILLIS = 2_000;
   private static final int MAX_ELECTION_TIMEOUT_MILLIS = 60_000;
   static final int MAX_PORT = 65_535;
-  private static final int MAX_SEQUENCERS = 16;
 
   /** The round, encoder and replication threads. */
   private static final int MAX_SEQUENCER_THREADS = 3;
@@ -76,7 +75,7 @@ public final class ClusterFile {
                 + " [[replica]] tables, but found "
                 + replica.size());
       }
-      checkRange("the count of [[sequencer]] tables", sequencer.size(), 1, MAX_SEQUENCERS);
+      checkRange("the count of [[sequencer]] tables", sequencer.size(), 1, Limits.MAX_SEQUENCERS);
       var unused = requireNonNullElse(limits, LimitsTable.DEFAULT).createLimits();
       checkReplicasAreDistinct(replica);
       checkLaneDirectories(sequencer, guard);

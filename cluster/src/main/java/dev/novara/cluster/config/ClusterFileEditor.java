@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -48,6 +49,24 @@ public final class ClusterFileEditor {
     }
     throw new NovaraException(
         "%s has no line '%s = ...' in the table of %s".formatted(file, key, member.getName()));
+  }
+
+  /**
+   * Appends a table. Its values are strings, numbers or lists of numbers, and an empty one is
+   * omitted.
+   */
+  public void appendTable(Role role, List<Map.Entry<String, Object>> entries) {
+    lines.addAll(List.of("", "[[" + EnumNames.toLowerCase(role) + "]]"));
+    entries.stream()
+        .filter(entry -> !List.of("", List.of()).contains(entry.getValue()))
+        .forEach(entry -> lines.add(entry.getKey() + " = " + formatValue(entry.getValue())));
+    isChanged = true;
+  }
+
+  /** Returns {@code path} as this file would name it. */
+  public String formatPath(Path path) {
+    Path directory = file.toAbsolutePath().normalize().resolveSibling("");
+    return UserPaths.formatPath(path.startsWith(directory) ? directory.relativize(path) : path);
   }
 
   /** Returns the changed content, and refuses it if it is invalid or cannot be written. */

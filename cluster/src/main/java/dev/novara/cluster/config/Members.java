@@ -5,6 +5,8 @@ import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.MemberList;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -14,6 +16,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,6 +29,41 @@ public final class Members {
 
   public static List<Member> listAll(ClusterConfig config) {
     return Arrays.stream(Role.values()).flatMap(role -> listByRole(config, role).stream()).toList();
+  }
+
+  /**
+   * Omits those that the operator has removed, and the guards of lanes that no sequencer serves any
+   * more.
+   */
+  public static List<Member> listCurrent(ClusterConfig config) {
+    MemberList list = KeyDirectory.readMembers(config.keyDirectory());
+    Predicate<Member> hasKey = member -> !list.getEntry(member.toPrincipal()).isRemoved();
+    return listAll(config).stream()
+        .filter(
+            member ->
+                member.role() == Role.GUARD
+                    ? listLaneResponders(config, member).stream()
+                        .anyMatch(other -> other.role() == Role.SEQUENCER && hasKey.test(other))
+                    : hasKey.test(member))
+        .toList();
+  }
+
+  /**
+   * Returns the sequencers and guards that use the lanes of the sequencer or guard {@code member}.
+   */
+  public static List<Member> listLaneResponders(ClusterConfig config, Member member) {
+    Function<Member, Path> laneDirectory =
+        responder ->
+            responder.role() == Role.GUARD
+                ? config.guards().get(responder.index()).laneDirectory()
+                : config.sequencers().get(responder.index()).laneDirectory();
+    return Stream.of(Role.SEQUENCER, Role.GUARD)
+        .flatMap(role -> listByRole(config, role).stream())
+        .filter(
+            other ->
+                getHost(config, other).equals(getHost(config, member))
+                    && laneDirectory.apply(other).equals(laneDirectory.apply(member)))
+        .toList();
   }
 
   public static List<Member> listByRole(ClusterConfig config, Role role) {

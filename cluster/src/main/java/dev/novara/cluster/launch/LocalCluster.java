@@ -45,6 +45,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ProcessSupervisor supervisor;
   private final Path configFile;
   private final ClusterConfig config;
+  private final List<Member> members;
   private final Path logDirectory;
   private final ServerCommands serverCommands;
   private final List<Integer> allowedCpus = CpuAffinity.getAllowedCpus();
@@ -58,6 +59,7 @@ public final class LocalCluster implements AutoCloseable {
     this.supervisor = supervisor;
     this.configFile = configFile;
     this.config = ClusterFile.read(configFile);
+    members = Members.listCurrent(config);
     this.logDirectory = logDirectory;
     this.serverCommands = serverCommands;
   }
@@ -151,7 +153,7 @@ public final class LocalCluster implements AutoCloseable {
   public void waitUntilReady() {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
-      for (Member member : Members.listAll(config)) {
+      for (Member member : members) {
         if (!getProcess(member).isAlive()) {
           throw new NovaraException(
               supervisor.isClosed()
@@ -160,10 +162,7 @@ public final class LocalCluster implements AutoCloseable {
         }
       }
       List<String> pendingNames =
-          Members.listAll(config).stream()
-              .filter(member -> !isReady(member))
-              .map(Member::getName)
-              .toList();
+          members.stream().filter(member -> !isReady(member)).map(Member::getName).toList();
       if (pendingNames.isEmpty() && findActiveSequencer().isPresent()) {
         return;
       }
@@ -209,6 +208,11 @@ public final class LocalCluster implements AutoCloseable {
     return config;
   }
 
+  /** Returns those that it has started, which omit the removed ones. */
+  public List<Member> getMembers() {
+    return members;
+  }
+
   public Path getConfigFile() {
     return configFile;
   }
@@ -223,7 +227,7 @@ public final class LocalCluster implements AutoCloseable {
   public OptionalInt findActiveSequencer() {
     OptionalInt activeIndex = OptionalInt.empty();
     long highestEpoch = 0;
-    for (Member member : Members.listByRole(config, Role.SEQUENCER)) {
+    for (Member member : listByRole(Role.SEQUENCER)) {
       long epoch =
           readCounters(member)
               .filter(counters -> counters.getValue(CounterNames.ACTIVE) == 1)
@@ -279,14 +283,13 @@ public final class LocalCluster implements AutoCloseable {
   public void stopSequencers() {
     Duration timeout = STOP_TIMEOUT.plusNanos(HANDOVER_TIMEOUTS * config.electionTimeoutNanos());
     int activeIndex = findActiveSequencer().orElse(-1);
-    Members.listByRole(config, Role.SEQUENCER).stream()
+    listByRole(Role.SEQUENCER).stream()
         .sorted(Comparator.comparing(member -> member.index() == activeIndex))
         .forEach(member -> getProcess(member).terminate(timeout));
   }
 
   private void terminateAll(Role role) {
-    List<ChildProcess> children =
-        Members.listByRole(config, role).stream().map(this::getProcess).toList();
+    List<ChildProcess> children = listByRole(role).stream().map(this::getProcess).toList();
     children.forEach(child -> child.getProcess().destroy());
     children.forEach(child -> child.terminate(STOP_TIMEOUT));
   }
@@ -297,11 +300,15 @@ public final class LocalCluster implements AutoCloseable {
     supervisor.close();
   }
 
+  private List<Member> listByRole(Role role) {
+    return members.stream().filter(member -> member.role() == role).toList();
+  }
+
   private void startAll() {
     if (config.commitTraceDirectory() != null) {
       createPrivateDirectory(config.commitTraceDirectory());
     }
-    for (Member member : Members.listAll(config)) {
+    for (Member member : members) {
       startProcess(member);
     }
   }

@@ -40,7 +40,7 @@ public final class Candidacy {
       SequencerReports reports,
       long nowNanos) {
     this.reports = reports;
-    own = reports.getReport(sequencerIndex);
+    own = reports.getFirstReport(sequencerIndex);
     this.settings = settings;
     this.sequencerIndex = sequencerIndex;
     this.sessions = sessions;
@@ -112,13 +112,13 @@ public final class Candidacy {
     if (highestEpoch == 0) {
       return delayNanos + sequencerIndex * settings.startDelayNanos();
     }
-    if (replaceableEpoch > 0 && settings.getEpochOwner(replaceableEpoch) == sequencerIndex) {
+    if (replaceableEpoch > 0 && reports.findEpochOwner(replaceableEpoch) == sequencerIndex) {
       return 0;
     }
     if (backOffNanos > 0) {
       // Reports change during a lost election, so two candidates could collide again and again.
       return delayNanos
-          + countTurns(settings.getEpochOwner(highestEpoch), sequencerIndex)
+          + countTurns(reports.findEpochOwner(highestEpoch), sequencerIndex)
               * settings.electionTimeoutNanos()
               / RANKS_PER_TIMEOUT;
     }
@@ -136,7 +136,7 @@ public final class Candidacy {
    * Orders by demand, by readiness, by priority, and then in turn after the last active sequencer.
    */
   private boolean precedesOwn(SequencerReport other) {
-    int lastIndex = settings.getEpochOwner(highestEpoch);
+    int lastIndex = reports.findEpochOwner(highestEpoch);
     if (other.getState() == SequencerState.ELECTING) {
       return other.getEpoch() != replaceableEpoch;
     }
@@ -153,7 +153,7 @@ public final class Candidacy {
   }
 
   private int countTurns(int lastIndex, int index) {
-    return Math.floorMod(index - lastIndex - 1, settings.sequencerCount());
+    return Math.floorMod(index - lastIndex - 1, reports.getSequencerCount());
   }
 
   /** Returns whether the pre-votes of the due election suffice only with an accepted data loss. */
@@ -166,8 +166,10 @@ public final class Candidacy {
     hasQuorum = false;
     markDisconnectedLeaders();
     lastOwnEpoch =
-        settings.getNextEpoch(
-            Math.max(minPromise, Math.max(highestEpoch, lastOwnEpoch)), sequencerIndex);
+        ConsensusSettings.getNextEpoch(
+            Math.max(minPromise, Math.max(highestEpoch, lastOwnEpoch)),
+            sequencerIndex,
+            reports.getSequencerCount());
     return lastOwnEpoch;
   }
 

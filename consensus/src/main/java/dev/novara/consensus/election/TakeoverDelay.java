@@ -71,7 +71,7 @@ public final class TakeoverDelay {
   public boolean pollDelay(int failedEpoch) {
     int leaderEpoch =
         Math.max(log.getFinalHistory().getLastEpoch(), log.getTail().getHistory().getLastEpoch());
-    int leaderIndex = settings.getEpochOwner(leaderEpoch);
+    int leaderIndex = reports.findEpochOwner(leaderEpoch);
     if (leaderEpoch == 0
         || leaderEpoch == failedEpoch
         || leaderIndex == sequencerIndex

@@ -21,6 +21,8 @@ public final class SequencerReport {
   private long lastStep;
   private long finalStep;
   private int epoch;
+  private int requestedEpoch;
+  private int wonEpoch;
   private long laneDirectoryId;
   private long clientLaneMask;
   private long senderLaneMask;
@@ -97,6 +99,8 @@ public final class SequencerReport {
   public void setProgress(SequencerState state, int epoch, long appliedStep, int syncedCount) {
     this.state = state;
     this.epoch = epoch;
+    requestedEpoch = holdsEpoch() ? epoch : requestedEpoch;
+    wonEpoch = state == SequencerState.ACTIVE ? epoch : wonEpoch;
     this.appliedStep = appliedStep;
     this.syncedCount = syncedCount;
   }
@@ -262,6 +266,15 @@ public final class SequencerReport {
 
   public Stall getStall() {
     return stall;
+  }
+
+  /** Returns the last epoch for which it has reported a candidacy, or 0. */
+  int getRequestedEpoch() {
+    return requestedEpoch;
+  }
+
+  int getWonEpoch() {
+    return wonEpoch;
   }
 
   public int getEpoch() {

@@ -2,6 +2,7 @@ package dev.novara.consensus.messages;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.codec.ReportDecoder;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal;
 import java.util.Arrays;
@@ -12,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  * has two slots, for processes with different lane directories.
  */
 public final class SequencerReports {
-  private final ConsensusSettings settings;
+  public static final int MAX_SLOT_COUNT = 2 * Limits.MAX_SEQUENCERS;
   private final SequencerReport[] reports;
   private final ReportDecoder decoder = new ReportDecoder();
   private @Nullable SequencerReport own;
+
+  /** It grows with the first report of a sequencer that the operator has added. */
+  private int sequencerCount;
 
   /**
    * The operator's newest choice of a leader: the epoch that received it in the high half, then a
@@ -24,17 +28,36 @@ public final class SequencerReports {
   private long pin;
 
   public SequencerReports(ConsensusSettings settings) {
-    this.settings = settings;
-    int count = settings.sequencerCount();
-    reports = new SequencerReport[2 * count];
+    sequencerCount = settings.sequencerCount();
+    reports = new SequencerReport[MAX_SLOT_COUNT];
     Arrays.setAll(
-        reports, slot -> new SequencerReport(slot % count, settings.getPresenceTimeoutNanos()));
+        reports, slot -> new SequencerReport(slot / 2, settings.getPresenceTimeoutNanos()));
   }
 
   /** Returns the report of this process, which no received one replaces. */
   public SequencerReport reserveOwnReport(int sequencerIndex) {
-    own = reports[sequencerIndex];
+    own = getFirstReport(sequencerIndex);
     return own;
+  }
+
+  public int getSequencerCount() {
+    return sequencerCount;
+  }
+
+  /**
+   * Returns the index of the sequencer of {@code epoch}. The reports name it even if it knew
+   * another count of sequencers.
+   */
+  public int findEpochOwner(int epoch) {
+    int owner = ConsensusSettings.getEpochOwner(epoch, sequencerCount);
+    for (int slot = 0; slot < getCount() && epoch > 0; slot++) {
+      if (reports[slot].getWonEpoch() == epoch) {
+        return reports[slot].getSequencerIndex();
+      }
+      owner =
+          reports[slot].getRequestedEpoch() == epoch ? reports[slot].getSequencerIndex() : owner;
+    }
+    return owner;
   }
 
   /** See {@link SequencerReport#reachesGateway}. */
@@ -47,12 +70,12 @@ public final class SequencerReports {
   /** Stores a received report, and returns it if it was new. */
   public @Nullable SequencerReport onReport(MessageReader reader, long nowNanos) {
     int index = reader.readFields(decoder).sequencerIndex();
-    // While a sequencer is being added, some processes still run on the previous cluster file.
-    if (index < 0 || index >= settings.sequencerCount()) {
+    if (index < 0 || index >= Limits.MAX_SEQUENCERS) {
       return null;
     }
+    sequencerCount = Math.max(sequencerCount, index + 1);
     SequencerReport target = null;
-    for (int slot = index; slot < reports.length; slot += settings.sequencerCount()) {
+    for (int slot = 2 * index; slot <= 2 * index + 1; slot++) {
       SequencerReport report = reports[slot];
       if (report == own || report.isPresent(nowNanos)) {
         if (report.getLaneDirectoryId() == decoder.laneDirectoryId()) {
@@ -106,7 +129,8 @@ public final class SequencerReports {
     int index = report.getSequencerIndex();
     if (peer.role() != Principal.Role.SEQUENCER
         || peer.index() != index
-        || (reports[index].isPresent(nowNanos) && getSecondReport(index).isPresent(nowNanos))) {
+        || (getFirstReport(index).isPresent(nowNanos)
+            && getSecondReport(index).isPresent(nowNanos))) {
       report.write(writer);
       writer.sendTo(connection);
     }
@@ -114,7 +138,7 @@ public final class SequencerReports {
 
   /** Returns the count of slots. */
   public int getCount() {
-    return reports.length;
+    return 2 * sequencerCount;
   }
 
   /** Returns the report in a slot. A sequencer's own is never present. */
@@ -124,7 +148,7 @@ public final class SequencerReports {
 
   /** Returns a sequencer's report. Of two processes, it prefers one that holds an epoch. */
   public SequencerReport findReport(int sequencerIndex, long nowNanos) {
-    SequencerReport first = reports[sequencerIndex];
+    SequencerReport first = getFirstReport(sequencerIndex);
     SequencerReport second = getSecondReport(sequencerIndex);
     return second.isPresent(nowNanos) && (second.holdsEpoch() || !first.isPresent(nowNanos))
         ? second
@@ -133,7 +157,7 @@ public final class SequencerReports {
 
   /** Returns whether a process that does not share this one's lanes reports {@code epoch}. */
   public boolean isEpochOfOtherLanes(int epoch, long nowNanos) {
-    SequencerReport leader = findReport(settings.getEpochOwner(epoch), nowNanos);
+    SequencerReport leader = findReport(findEpochOwner(epoch), nowNanos);
     return own != null
         && leader.isPresent(nowNanos)
         && leader.holdsEpoch()
@@ -141,7 +165,12 @@ public final class SequencerReports {
         && leader.getLaneDirectoryId() != own.getLaneDirectoryId();
   }
 
+  /** For this process's index, it returns its own report. */
+  public SequencerReport getFirstReport(int sequencerIndex) {
+    return reports[2 * sequencerIndex];
+  }
+
   private SequencerReport getSecondReport(int sequencerIndex) {
-    return reports[settings.sequencerCount() + sequencerIndex];
+    return reports[2 * sequencerIndex + 1];
   }
 }

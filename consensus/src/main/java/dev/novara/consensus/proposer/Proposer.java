@@ -158,7 +158,7 @@ public final class Proposer implements QuorumBarrier {
    * a pin.
    */
   public void onHandoverRequest(int targetIndex) {
-    if (role == Role.STANDBY || targetIndex >= settings.sequencerCount()) {
+    if (role == Role.STANDBY || targetIndex >= reports.getSequencerCount()) {
       return;
     }
     reports.pinSequencer(Math.max(targetIndex, ANY_STANDBY), epoch);

@@ -2,6 +2,7 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.consensus.proposer.Proposer;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,6 +131,41 @@ class LeaderPlacementTest {
     setLanes(second, 0b10, 0);
     cluster.runTimeouts(5);
     assertThat(second.isServing()).isTrue();
+  }
+
+  @Test
+  void anAddedSequencerLeadsAndIsReplacedAlthoughTheOthersCountTwo() {
+    ConsensusSettings old = cluster.settings;
+    var settings =
+        new ConsensusSettings(
+            old.venue(),
+            old.replicaAddresses(),
+            3,
+            old.electionTimeoutNanos(),
+            old.startDelayNanos(),
+            old.finalityBoundNanos(),
+            old.sealNanos(),
+            old.maxBlockSteps(),
+            old.tailBytes());
+    first.onHandoverRequest(1);
+    cluster.runUntil(second::isServing);
+    second.onHandoverRequest(0);
+    cluster.runUntil(first::isServing);
+    Proposer added = cluster.startSequencer(2, new MemoryPipeline(), settings).getProposer();
+    cluster.runTimeouts(30);
+    // With three sequencers, epoch 3 would be the third one's.
+    assertThat(added.getReports().findEpochOwner(3)).isZero();
+    assertThat(added.getElectionCount()).isZero();
+
+    first.onHandoverRequest(2);
+    cluster.runUntil(added::isServing);
+    cluster.runTimeouts(30);
+    assertThat(second.getReports().findEpochOwner(added.getEpoch())).isEqualTo(2);
+    cluster.killSequencer(2);
+    cluster.runTimeouts(2);
+
+    assertThat(first.isServing()).isTrue();
+    assertThat(second.getElectionCount()).isOne();
   }
 
   private static void setLanes(Proposer proposer, long clientLaneMask, long senderLaneMask) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.net.MemberState;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -12,7 +13,8 @@ import org.junit.jupiter.api.Test;
  * list.
  */
 class ReplacementTest {
-  private static final MemberState REPLACED = new MemberState(9, List.of(0L, 0L, 9L, 0L, 0L));
+  private static final MemberState REPLACED =
+      new MemberState(9, List.of(0L, 0L, 9L, 0L, 0L), Map.of());
 
   private final ScriptedCluster cluster = ScriptedCluster.createServing();
 

@@ -168,6 +168,11 @@ public final class KeyDirectory {
     return MemberFile.readList(directory);
   }
 
+  /** Needs no other file of {@code directory}, which need not exist. */
+  public static MemberList readMembers(Path directory) {
+    return MemberFile.readList(directory);
+  }
+
   PublicKeys getPublicKeys(MemberList members) {
     return new PublicKeys(publicFile, members);
   }

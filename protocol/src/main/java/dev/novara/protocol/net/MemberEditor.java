@@ -139,6 +139,13 @@ public final class MemberEditor implements AutoCloseable {
     return hasPendingKey(member, getList());
   }
 
+  /** Returns whether the pending key of {@code member} is the first that it has ever had. */
+  public boolean hasPendingFirstKey(Principal member) {
+    return hasPendingKey(member)
+        && KeyDirectory.open(directory).getPublicKeys(getList()).listAgreementKeys(member).size()
+            == 1;
+  }
+
   /** Makes the pending key that of {@code member}'s key file. */
   public void releaseKey(Principal member) {
     try {

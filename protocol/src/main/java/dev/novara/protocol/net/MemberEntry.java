@@ -1,5 +1,6 @@
 package dev.novara.protocol.net;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +40,10 @@ public record MemberEntry(
   public record Address(String host, List<Integer> ports) {
     public Address {
       ports = List.copyOf(ports);
+    }
+
+    List<InetSocketAddress> resolvePorts() {
+      return ports.stream().map(port -> new InetSocketAddress(host, port)).toList();
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.novara.protocol.net;
 
 import dev.novara.protocol.Limits;
+import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,12 +55,23 @@ public final class MemberList {
     return entry == null ? MemberEntry.createUnchanged(holder) : entry;
   }
 
+  /** Resolves the gateways' hosts. */
   MemberState createState() {
+    Map<Integer, List<InetSocketAddress>> ingressAddresses = new HashMap<>();
+    for (MemberEntry entry : entries.values()) {
+      if (entry.principal().role() == Principal.Role.GATEWAY
+          && (entry.isRemoved() || !entry.addresses().isEmpty())) {
+        ingressAddresses.put(
+            entry.principal().index(),
+            entry.isRemoved() ? List.of() : entry.addresses().getLast().resolvePorts());
+      }
+    }
     return new MemberState(
         version,
         IntStream.range(0, Limits.REPLICA_COUNT)
             .mapToObj(index -> getEntry(Principal.ofReplica(index)).serverId())
-            .toList());
+            .toList(),
+        ingressAddresses);
   }
 
   byte[] getEncoding() {

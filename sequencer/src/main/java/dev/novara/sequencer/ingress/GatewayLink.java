@@ -17,10 +17,11 @@ final class GatewayLink {
   private static final int MAX_RETRY_INTERVALS = 8;
 
   private final int gatewayIndex;
-  private final InetSocketAddress address;
+
   private final Network network;
   private final IngressTiming timing;
   private final LinkWriter writer = new LinkWriter();
+  private @Nullable InetSocketAddress address;
   private @Nullable Connection connection;
   private boolean isOpen;
   private int retryIntervals;
@@ -33,7 +34,7 @@ final class GatewayLink {
 
   GatewayLink(
       int gatewayIndex,
-      InetSocketAddress address,
+      @Nullable InetSocketAddress address,
       Network network,
       IngressTiming timing,
       long nowNanos) {
@@ -46,6 +47,11 @@ final class GatewayLink {
 
   int getGatewayIndex() {
     return gatewayIndex;
+  }
+
+  /** Without an address, it does not connect again. */
+  void setAddress(@Nullable InetSocketAddress address) {
+    this.address = address;
   }
 
   LinkWriter getWriter() {
@@ -72,7 +78,7 @@ final class GatewayLink {
 
   /** Connects, or closes a silent connection. Call it after the network was polled. */
   void maintainConnection(long nowNanos) {
-    if (connection == null && nowNanos - retryNanos >= 0) {
+    if (connection == null && address != null && nowNanos - retryNanos >= 0) {
       connection = network.connect(address, Principal.ofGateway(gatewayIndex));
       messageNanos = nowNanos;
     } else if (connection != null && nowNanos - messageNanos > timing.getLinkTimeoutNanos()) {

@@ -10,6 +10,7 @@ import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.UnbindCause;
+import dev.novara.protocol.net.MemberState;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.runtime.IdleMode;
@@ -44,7 +45,7 @@ public final class IngressAgent implements Agent {
   private final NanoClock clock;
   private final EventLog eventLog;
   private final IngressCounters counters;
-  private final GatewayLink[] links;
+
   private final SessionBinder binder;
   private final RequestScheduler scheduler;
   private final RecordScheduler recordScheduler;
@@ -59,6 +60,8 @@ public final class IngressAgent implements Agent {
   private long networkNanos;
 
   private long checkNanos;
+  private GatewayLink[] links;
+  private MemberState memberState = MemberState.INITIAL;
 
   public IngressAgent(
       int shard,
@@ -174,6 +177,25 @@ public final class IngressAgent implements Agent {
     return forwarder.forwardEvents() + binder.advanceBinds(forwardedStep, forwarder);
   }
 
+  /** Connects to each gateway that the operator has added, and no longer to a removed one. */
+  private void followMemberState(long nowNanos) {
+    MemberState state = network.getMemberState();
+    if (state.version() == memberState.version()) {
+      return;
+    }
+    memberState = state;
+    while (state.ingressAddresses().containsKey(links.length)) {
+      links = Arrays.copyOf(links, links.length + 1);
+      links[links.length - 1] = new GatewayLink(links.length - 1, null, network, timing, nowNanos);
+    }
+    for (GatewayLink link : links) {
+      List<InetSocketAddress> addresses = state.ingressAddresses().get(link.getGatewayIndex());
+      if (addresses != null) {
+        link.setAddress(shard < addresses.size() ? addresses.get(shard) : null);
+      }
+    }
+  }
+
   private int pollNetwork(long timeoutNanos) {
     long startNanos = clock.nanoTime();
     for (GatewayLink link : links) {
@@ -192,6 +214,7 @@ public final class IngressAgent implements Agent {
     exchange.publishCycle(shard, presentCount > 0);
     if (startNanos - checkNanos >= timing.getReportIntervalNanos()) {
       checkNanos = startNanos;
+      followMemberState(startNanos);
       binder.endTimedOutSessions();
       counters.gateways.setRelease(presentCount);
     }

@@ -6,6 +6,7 @@ import dev.novara.consensus.codec.Stall;
 import dev.novara.consensus.log.BlockBuffer;
 import dev.novara.consensus.log.SequencerLog;
 import dev.novara.consensus.messages.SequencerReport;
+import dev.novara.consensus.messages.SequencerReports;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.platform.process.Counters;
@@ -96,7 +97,7 @@ public final class ReplicationAgent implements Agent {
     admission =
         new FinalityAdmission(
             settings.finalityBoundNanos(), settings.sealNanos(), settings.getMaxUnfinalizedSteps());
-    lagLimits = new StandbyLagLimit[proposer.getReports().getCount()];
+    lagLimits = new StandbyLagLimit[SequencerReports.MAX_SLOT_COUNT];
     Arrays.setAll(
         lagLimits,
         _ -> new StandbyLagLimit(settings.getMaxStandbyLagSteps(), settings.finalityBoundNanos()));
@@ -253,7 +254,7 @@ public final class ReplicationAgent implements Agent {
 
   private long computeStandbyStepLimit(long nowNanos) {
     long stepLimit = Long.MAX_VALUE;
-    for (int index = 0; index < lagLimits.length; index++) {
+    for (int index = 0; index < proposer.getReports().getCount(); index++) {
       SequencerReport report = proposer.getReports().getReport(index);
       if (report.isPresent(nowNanos) && report.isStartedStandby()) {
         stepLimit =
