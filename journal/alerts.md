@@ -15,7 +15,8 @@ The loss of the leader's host raised only a warning about an exporter. The rules
 
 The histogram's sum is in microseconds. In nanoseconds, 40M steps/s at 5 ms would overflow it in 13 hours.
 
-There is no histogram of response times. Only the round thread knows them, and it publishes just their maximum and the count of late ones.
+Only the round thread knows the response times, and a bucket for each response would cost it a load from each slot and a search. It instead measures about one response in each millisecond, and passes it through a ring to the replication thread,
+with the count of responses that it stands for. Other rounds pay one addition and two comparisons, after their commit. A sample is due after a count of responses, because a timer would mostly choose the first round after a pause.
 
 ## Check
 

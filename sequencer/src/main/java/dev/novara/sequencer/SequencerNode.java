@@ -7,6 +7,7 @@ import dev.novara.consensus.messages.PollReport;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.platform.process.Counters;
+import dev.novara.platform.process.DurationHistogram;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.net.Network;
@@ -171,6 +172,12 @@ public final class SequencerNode {
             clientMonitor,
             pollExchange,
             counters);
+    replicationAgent.setResponseReader(
+        engine
+            .getResponseSampler()
+            .createReader(
+                new DurationHistogram(
+                    counters, "response", lanes.control().getSettings().boundNanos())));
   }
 
   /** Returns the engine, most of whose methods are for the round agent's thread once it runs. */

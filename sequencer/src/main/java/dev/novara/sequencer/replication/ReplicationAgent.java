@@ -65,6 +65,7 @@ public final class ReplicationAgent implements Agent {
   private long finalBlockIndex;
   private long nextGateNanos;
   private long nextSampleNanos;
+  private Runnable responseReader = () -> {};
 
   /** {@code pollExchange} is {@link PollExchange#poll}. */
   public ReplicationAgent(
@@ -107,6 +108,11 @@ public final class ReplicationAgent implements Agent {
   /** Call it before the agent runs. */
   public void setFailureDetector(FailureDetector detector) {
     failureDetector = detector;
+  }
+
+  /** {@code reader} runs whenever the counters are published. Call it before the agent runs. */
+  public void setResponseReader(Runnable reader) {
+    responseReader = reader;
   }
 
   /** Starts a planned handover if this sequencer is active. Any thread may call it. */
@@ -166,6 +172,7 @@ public final class ReplicationAgent implements Agent {
             log.getFinalStep(),
             log.getFinalHistory());
     if (isSampleDue) {
+      responseReader.run();
       counters.publishState(
           endpoint,
           activeEpoch != 0 && activeEpoch == servedEpoch && activeEpoch == finalEpoch,

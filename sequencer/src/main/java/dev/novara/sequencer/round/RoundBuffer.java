@@ -167,9 +167,17 @@ final class RoundBuffer {
   /** Records the latency of each response, which became visible at {@code commitNanos}. */
   void recordLatencies(long commitNanos, int boundNanos, RoundCounters counters) {
     for (int index = 0; index != answeredCount; index++) {
-      long slot = lanesAddress + (int) getWord(base, OPEN_REQUESTS, index);
-      counters.recordResponse(commitNanos - memory.getLong(slot + TIMESTAMP_OFFSET), boundNanos);
+      counters.recordResponse(commitNanos - memory.getLong(getTimestampAddress(index)), boundNanos);
     }
+  }
+
+  /** No result depends on it, so the simulator need not preempt this read. */
+  long readLatency(int index, long commitNanos) {
+    return commitNanos - UnsafeApi.getLong(getTimestampAddress(index));
+  }
+
+  private long getTimestampAddress(int index) {
+    return lanesAddress + (int) getWord(base, OPEN_REQUESTS, index) + TIMESTAMP_OFFSET;
   }
 
   private long getRecord(long index) {

@@ -44,6 +44,7 @@ public final class RoundEngine implements Agent {
   private final FirmGate firmGate;
   private final RoundBuffer buffer;
   private final RoundCounters counters;
+  private final ResponseSampler responseSampler = new ResponseSampler();
   private final CacheWarmer warmer;
   private final RoundPlanner planner;
   private final LaneClassifier classifier;
@@ -181,6 +182,10 @@ public final class RoundEngine implements Agent {
     sweeper.setUsesVectors(isWarming);
   }
 
+  public ResponseSampler getResponseSampler() {
+    return responseSampler;
+  }
+
   @Override
   public int doWork() {
     if (state == State.SERVING) {
@@ -291,6 +296,11 @@ public final class RoundEngine implements Agent {
 
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
+    }
+    int sampleIndex = responseSampler.selectResponse(isWon && !isDryRun ? stepCount : 0, endNanos);
+    if (sampleIndex >= 0) {
+      responseSampler.addSample(
+          buffer.readLatency(sampleIndex, decision.getCommitNanos()), endNanos);
     }
     buffer.endRound();
     if (!isDryRun) {
