@@ -53,6 +53,8 @@ A firm's key derives from the pair keys of the operator and each replica, so a n
 A timer in every process was rejected, because a sequencer would allocate for ever. The handshake carries the version, and a server sends a notice of 20 bytes when its list changes. Only a client that sees another version opens an exchange.
 A cluster that never changes a member therefore opens no further connection. The exchange has no handshake, since a peer with an old list may have no valid key.
 
+**Found in the trial below:** a firm's one-shot query ended before its exchange, so that host never stored the list. With three new keys, `novara certificate` would have failed for ever. A failed query now waits for the exchange and is repeated, and so does `close` wait.
+
 A thread inherits its creator's CPUs and priority, so the pinned threads hand these tasks to a launcher that starts with the process.
 
 ## Adding and removing
@@ -61,6 +63,21 @@ An epoch's owner was computed from the count of sequencers, which an addition ch
 A schedule of counts in the list was rejected, because a restore can return to epochs before its entries. Owners now come from the sequencers' reports, the count grows with the first report of a new index, and a guard names its sequencer by the seat.
 
 A removed server keeps its table. Deleting it would renumber the later servers, and change the seats of its lane directory under running clients.
+
+## Trial
+
+The runbooks were followed once on 11 network namespaces, each with its own key directory and cluster file. Release 0.5.0 had formatted the cluster, whose threads slept, on an overloaded machine.
+
+| Step | Result |
+|---|---|
+| `member replace` before `public.keys` was copied | Refused, with that advice |
+| Replica 2's link cut, and its replacement on another host | Healthy. When the link returned, the old process got the list and stopped. |
+| A firm's `book` with release 0.5.0, its old addresses and its old key | Answered |
+| A rotation of replica 0's key, and the move of sequencer 1 with its guard | Healthy, with no other restart |
+| `bench` at 500 requests/s during those steps | 164,921 requests, all final, none revoked |
+| Afterwards, without load: `member add`, `handover --to`, `member remove`, and a rotation of the operator's key | Healthy. The first certificate still verified. |
+
+Gateways were changed only in `GatewayMembersTest`, on one host.
 
 ## Limits
 

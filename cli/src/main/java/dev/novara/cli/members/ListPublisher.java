@@ -10,6 +10,7 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.Principal.Role;
 import dev.novara.protocol.net.ServerProbe;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +59,9 @@ final class ListPublisher {
    */
   private final Set<Principal> silentServers = new HashSet<>();
 
+  /** Those that neither answered nor refused the last call. */
+  private final Set<Principal> slowServers = ConcurrentHashMap.newKeySet();
+
   /** {@code config} has the addresses from before the change of {@code target}. */
   ListPublisher(ClusterConfig config, MemberEditor editor, Principal target, Duration timeout) {
     this.config = config;
@@ -68,7 +72,15 @@ final class ListPublisher {
 
   /** Adds to the editor's list each change that only the servers know. */
   void collectChanges() {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Map<Principal, MemberList> lists = callServers(editor::exchangeLists);
+    while (selectOtherReplicas(lists.keySet()).size() < Limits.QUORUM_SIZE
+        && !selectOtherReplicas(slowServers).isEmpty()
+        && System.nanoTime() - deadlineNanos < 0) {
+      silentServers.clear();
+      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      lists = callServers(editor::exchangeLists);
+    }
     checkQuorum(selectOtherReplicas(lists.keySet()), "answer");
     editor.mergeLists(lists.values());
   }
@@ -157,6 +169,7 @@ final class ListPublisher {
     Map<Principal, T> results = new ConcurrentHashMap<>();
     Map<Principal, InetSocketAddress> addresses = listAddresses();
     addresses.keySet().removeAll(silentServers);
+    slowServers.clear();
     addresses.entrySet().stream()
         .map(
             entry ->
@@ -165,8 +178,10 @@ final class ListPublisher {
                       try {
                         results.put(
                             entry.getKey(), call.callServer(entry.getKey(), entry.getValue()));
+                      } catch (ConnectException _) {
+                        // The server is down.
                       } catch (IOException _) {
-                        // The server is absent from the results.
+                        slowServers.add(entry.getKey());
                       }
                     },
                     task -> Thread.ofPlatform().daemon().start(task)))

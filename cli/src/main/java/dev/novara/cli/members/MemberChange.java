@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.agrona.concurrent.SystemEpochMicroClock;
 
@@ -55,7 +56,16 @@ final class MemberChange implements AutoCloseable {
   /** Refuses if the venue cannot trade without the target, and moves the lead away from it. */
   void prepareAbsence() {
     switch (target.role()) {
-      case REPLICA -> checkQuorumRemains();
+      case REPLICA -> {
+        // A paused replica delays the query by its whole timeout, so a short one comes first.
+        if (findQuorumDeficit(STATUS_TIMEOUT).isPresent()) {
+          findQuorumDeficit(timeout)
+              .ifPresent(
+                  message -> {
+                    throw new NovaraException(message);
+                  });
+        }
+      }
       case SEQUENCER -> moveLead();
       default -> {}
     }
@@ -95,9 +105,9 @@ final class MemberChange implements AutoCloseable {
    * After a power loss no replica is synced, and the cluster may be waiting for this very
    * replacement.
    */
-  private void checkQuorumRemains() {
+  private Optional<String> findQuorumDeficit(Duration queryTimeout) {
     try (FeedQueries queries =
-        FeedAccess.load(config, Principal.OPERATOR, STATUS_TIMEOUT).openQueries()) {
+        FeedAccess.load(config, Principal.OPERATOR, queryTimeout).openQueries()) {
       List<FeedQueries.StatusResult> results = queries.getStatuses();
       List<ReplicaStatus> others =
           results.stream()
@@ -108,11 +118,11 @@ final class MemberChange implements AutoCloseable {
           others.stream().filter(status -> status.state() == ReplicaState.SYNCED).count();
       boolean isOnlyOneDown =
           results.get(target.index()).status() == null && others.size() == Limits.REPLICA_COUNT - 1;
-      if (syncedCount < Limits.QUORUM_SIZE && !isOnlyOneDown) {
-        throw new NovaraException(
-            "nothing has changed, because only %d replicas besides %s are synced, but a quorum needs %d"
-                .formatted(syncedCount, target.getName(), Limits.QUORUM_SIZE));
-      }
+      return syncedCount >= Limits.QUORUM_SIZE || isOnlyOneDown
+          ? Optional.empty()
+          : Optional.of(
+              "nothing has changed, because only %d replicas besides %s are synced, but a quorum needs %d"
+                  .formatted(syncedCount, target.getName(), Limits.QUORUM_SIZE));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,7 +21,6 @@ import picocli.CommandLine.Option;
       "The old sequencer becomes a standby. The exit code is 1 if no other sequencer took over."
     })
 public final class HandoverCommand implements Callable<Integer> {
-  private static final int TIMEOUT_SECONDS = 15;
 
   @Mixin private ConfigOption configOption = new ConfigOption();
 
@@ -31,15 +31,22 @@ public final class HandoverCommand implements Callable<Integer> {
           "The sequencer that is to lead, such as sequencer1. It keeps the lead while it is healthy, whichever host has the lane clients, until the next handover.")
   private @Nullable String targetName;
 
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the new leader. Default: ${DEFAULT-VALUE}.")
+  private int timeoutSeconds = 15;
+
   @Override
   public Integer call() {
+    Ranges.checkMinimum("--timeout", timeoutSeconds, 1);
     ClusterConfig config = configOption.readConfig();
     if (targetName != null) {
       pinSequencer(config, Members.getMember(config, targetName));
       return 0;
     }
 
-    try (var sender = new ControlSender(config, TIMEOUT_SECONDS)) {
+    try (var sender = new ControlSender(config, timeoutSeconds)) {
       ControlSender.Handover result = sender.sendHandover();
       int oldIndex = result.oldIndex();
       int newIndex = result.newIndex();
@@ -56,11 +63,11 @@ public final class HandoverCommand implements Callable<Integer> {
     }
   }
 
-  private static void pinSequencer(ClusterConfig config, Member target) {
+  private void pinSequencer(ClusterConfig config, Member target) {
     if (target.role() != Role.SEQUENCER) {
       throw new NovaraException("--to must name a sequencer, but is " + target.getName());
     }
-    try (var sender = new ControlSender(config, TIMEOUT_SECONDS)) {
+    try (var sender = new ControlSender(config, timeoutSeconds)) {
       System.out.printf(
           "%s leads in epoch %d, and keeps the lead while it is healthy.%n",
           target.getName(), sender.sendPin(target.index()));

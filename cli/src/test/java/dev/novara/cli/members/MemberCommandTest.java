@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.novara.cli.CommandResult;
-import dev.novara.cli.FeedAccess;
 import dev.novara.cli.HostFiles;
 import dev.novara.cli.client.ClusterLoad;
-import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
@@ -23,7 +21,6 @@ import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.MemberEditor;
-import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -92,14 +89,8 @@ class MemberCommandTest {
     load.assertNothingIsRevoked();
     assertThat(ClusterFile.read(operatorFile).replicas().get(2).feedPort()).isEqualTo(ports.get(1));
     // The firm has only the old files, and a query needs all three replicas.
-    try (FeedQueries queries =
-        FeedAccess.load(ClusterFile.read(firmFile), Principal.ofFirm(0), TIMEOUT).openQueries()) {
-      await()
-          .atMost(TIMEOUT)
-          .pollInSameThread()
-          .until(() -> queries.getStatuses().get(2).status() != null);
-      assertThat(queries.getOpenOrders(0, 0, 0).lastOrderId()).isPositive();
-    }
+    runNovara("book", "--key-of-firm=0", "--timeout-ms=" + TIMEOUT.toMillis(), "-c", firmFile)
+        .assertSuccess();
     Path newCertificate = hosts.resolve("new.certificate");
     runCommand("certificate", "--timeout-ms=60000", "--step", step, "-o", newCertificate)
         .assertSuccess();
@@ -229,7 +220,12 @@ class MemberCommandTest {
   }
 
   private CommandResult runCommand(Object... arguments) {
-    return runNovara(Stream.concat(Stream.of(arguments), Stream.of("-c", operatorFile)).toArray());
+    String timeout =
+        List.of("certificate", "book", "controls", "status").contains(arguments[0])
+            ? "--timeout-ms=" + TIMEOUT.toMillis()
+            : "--timeout=" + TIMEOUT.toSeconds();
+    return runNovara(
+        Stream.concat(Stream.of(arguments), Stream.of(timeout, "-c", operatorFile)).toArray());
   }
 
   private static Path getKeyDirectory(Path configFile) {

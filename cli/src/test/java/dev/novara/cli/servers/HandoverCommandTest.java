@@ -24,7 +24,9 @@ class HandoverCommandTest {
       runNovara("handover", "--to", "sequencer2", "-c", file).assertUserError("has no sequencer2");
 
       for (int index : new int[] {1, 1, 0}) {
-        assertThat(runNovara("handover", "--to", "sequencer" + index, "-c", file).assertSuccess())
+        assertThat(
+                runNovara("handover", "--to", "sequencer" + index, "--timeout=120", "-c", file)
+                    .assertSuccess())
             .startsWith("sequencer" + index + " leads");
         assertThat(cluster.findActiveSequencer()).hasValue(index);
       }

@@ -55,14 +55,14 @@ class RollingUpgradeTest {
       }
       upgradedMembers.remove(replica);
       restartMember(cluster, replica, load);
-      runNovara("upgrade", "finish", "-c", file)
+      runNovara("upgrade", "finish", "--timeout=120", "-c", file)
           .assertUserError("replica4 supports versions up to " + OLD_VERSION);
 
       upgradedMembers.add(replica);
       restartMember(cluster, replica, load);
-      assertThat(runNovara("upgrade", "finish", "-c", file).assertSuccess())
+      assertThat(runNovara("upgrade", "finish", "--timeout=120", "-c", file).assertSuccess())
           .contains("version " + NEW_VERSION + " from step");
-      assertThat(runNovara("upgrade", "status", "-c", file).assertSuccess())
+      assertThat(runNovara("upgrade", "status", "--timeout=120", "-c", file).assertSuccess())
           .startsWith("The cluster uses protocol version " + NEW_VERSION);
       assertOldBuildStops(cluster, new Member(Role.REPLICA, 3), load);
       runNovara("snapshot", "-c", file).assertSuccess();

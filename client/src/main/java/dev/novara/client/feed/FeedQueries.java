@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -220,6 +221,28 @@ public final class FeedQueries implements AutoCloseable {
   }
 
   private Certificate collectCertificate(FeedRequest request, KeyDirectory keys) {
+    return retryWithNewMembers(() -> collectCertificateOnce(request, keys));
+  }
+
+  /** The first connection can show that replicas have other addresses or keys. */
+  private <T> T retryWithNewMembers(Supplier<T> query) {
+    long version = network.getMemberState().version();
+    try {
+      return query.get();
+    } catch (FeedException exception) {
+      waitForMemberExchange();
+      if (network.getMemberState().version() == version) {
+        throw exception;
+      }
+      return query.get();
+    }
+  }
+
+  private void waitForMemberExchange() {
+    pollUntil(() -> !network.isExchangingMembers(), timeoutNanos);
+  }
+
+  private Certificate collectCertificateOnce(FeedRequest request, KeyDirectory keys) {
     var collector = new VoteCollector(request, keys, channels);
     collectVotes(request, collector, () -> collector.findCertificate() != null);
     Certificate certificate = collector.findCertificate();
@@ -317,8 +340,12 @@ public final class FeedQueries implements AutoCloseable {
     return FeedMessages.decodeFully("key step", bytes, ByteBuffer::getLong);
   }
 
+  /**
+   * It first completes an exchange of member lists, so that a short program stores the list too.
+   */
   @Override
   public void close() {
+    waitForMemberExchange();
     network.close();
   }
 
@@ -400,6 +427,10 @@ public final class FeedQueries implements AutoCloseable {
    * that can have been final at the call. A paused replica thus costs no timeout.
    */
   private Map<QueryChannel, ReplicaStatus> querySyncedReplicas(long sufficientStep) {
+    return retryWithNewMembers(() -> querySyncedReplicasOnce(sufficientStep));
+  }
+
+  private Map<QueryChannel, ReplicaStatus> querySyncedReplicasOnce(long sufficientStep) {
     Map<QueryChannel, ReplicaStatus> statuses =
         new TreeMap<>(Comparator.comparingInt(QueryChannel::getReplicaIndex));
     long requiredStep = sufficientStep;

@@ -125,17 +125,32 @@ public final class ControlSender implements AutoCloseable {
     pollUntil(() -> System.nanoTime() - resendNanos > 0);
   }
 
-  /** Returns the report of each sequencer process that a replica has heard recently. */
+  /**
+   * Returns the report of each sequencer process that a replica has heard recently. They include
+   * that of a served epoch.
+   */
   public List<SequencerReport> readReports() {
-    pollUntil(() -> client.listPresentReplicas().size() >= Limits.QUORUM_SIZE);
-    try (var reportNetwork = new TcpNetwork(credentials, TcpSettings.MONITOR)) {
-      return ClusterObserver.readReports(
-          settings,
-          reportNetwork,
-          SystemNanoClock.INSTANCE,
-          client.listPresentReplicas(),
-          REPORT_TIMEOUT);
-    }
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    do {
+      pollUntil(() -> client.listPresentReplicas().size() >= Limits.QUORUM_SIZE);
+      try (var reportNetwork = new TcpNetwork(credentials, TcpSettings.MONITOR)) {
+        List<SequencerReport> reports =
+            ClusterObserver.readReports(
+                settings,
+                reportNetwork,
+                SystemNanoClock.INSTANCE,
+                client.listPresentReplicas(),
+                REPORT_TIMEOUT);
+        if (reports != null
+            && (client.findServedEpochAbove(0) == 0
+                || reports.stream().anyMatch(SequencerReport::holdsEpoch))) {
+          return reports;
+        }
+      }
+      waitBeforeResend();
+    } while (System.nanoTime() - deadlineNanos < 0);
+    throw new NovaraException(
+        "no replica has sent the sequencers' reports after " + timeoutSeconds + " s");
   }
 
   private int waitForEpochAbove(int epoch, String failure) {

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the replicas, as an operator, for their own state and for the sequencers' reports. */
 public final class ClusterObserver implements Network.Handler {
@@ -107,18 +108,23 @@ public final class ClusterObserver implements Network.Handler {
     return observe(settings, network, clock, replicaIndexes, timeout).createView();
   }
 
-  /** As {@link #readView}, but returns the whole report of each present sequencer process. */
-  public static List<SequencerReport> readReports(
+  /**
+   * As {@link #readView}, but returns the whole report of each present sequencer process, or null
+   * if no replica answers.
+   */
+  public static @Nullable List<SequencerReport> readReports(
       ConsensusSettings settings,
       Network network,
       NanoClock clock,
       List<Integer> replicaIndexes,
       Duration timeout) {
     ClusterObserver observer = observe(settings, network, clock, replicaIndexes, timeout);
-    return IntStream.range(0, observer.reports.getCount())
-        .mapToObj(observer.reports::getReport)
-        .filter(report -> report.isPresent(observer.nowNanos))
-        .toList();
+    return observer.answerCount == 0
+        ? null
+        : IntStream.range(0, observer.reports.getCount())
+            .mapToObj(observer.reports::getReport)
+            .filter(report -> report.isPresent(observer.nowNanos))
+            .toList();
   }
 
   private static ClusterObserver observe(

@@ -31,6 +31,11 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public boolean isExchangingMembers() {
+    return delegate.isExchangingMembers();
+  }
+
+  @Override
   public void wakeUp() {
     delegate.wakeUp();
   }

@@ -64,6 +64,16 @@ final class MemberGossip {
     scheduleCheck();
   }
 
+  /** Returns whether an exchange runs, or is about to follow an announcement. */
+  boolean isExchanging() {
+    long ownVersion = credentials.getMembers().getVersion();
+    return servers.values().stream()
+        .anyMatch(
+            server ->
+                server.isExchanging
+                    || (server.isAnnouncementNew && server.announcedVersion != ownVersion));
+  }
+
   void doWork() {
     if (isPending && clock.nanoTime() - checkNanos >= 0) {
       isPending = false;

@@ -28,6 +28,11 @@ public interface Network extends AutoCloseable {
     return MemberState.INITIAL;
   }
 
+  /** Returns whether further polls may soon bring another member list. It can allocate. */
+  default boolean isExchangingMembers() {
+    return false;
+  }
+
   /** Ends a wait in {@link #poll}. Any thread may call it. */
   void wakeUp();
 

@@ -205,6 +205,11 @@ public final class TcpNetwork implements Network {
   }
 
   @Override
+  public boolean isExchangingMembers() {
+    return selector.isOpen() && gossip.isExchanging();
+  }
+
+  @Override
   public void wakeUp() {
     isWakeUpPending = true;
     selector.wakeup();
