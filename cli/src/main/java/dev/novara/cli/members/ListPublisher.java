@@ -199,10 +199,7 @@ final class ListPublisher {
       addresses.put(Principal.ofReplica(index), config.replicas().get(index).getAddress());
     }
     for (int index = 0; index < config.gateways().size(); index++) {
-      if (!config.gateways().get(index).ingressPorts().isEmpty()) {
-        addresses.put(
-            Principal.ofGateway(index), config.gateways().get(index).getIngressAddress(0));
-      }
+      addresses.put(Principal.ofGateway(index), config.gateways().get(index).getIngressAddress(0));
     }
     return addresses;
   }

@@ -81,9 +81,7 @@ public final class UpgradeCommand {
     }
   }
 
-  /**
-   * Guards and the gateways of local lanes are omitted, because they depend on no stored format.
-   */
+  /** Guards are omitted, because they depend on no stored format. */
   private static List<Server> probeServers(FeedAccess access, Duration timeout) {
     ClusterConfig config = access.config();
     List<Server> servers = new ArrayList<>();
@@ -107,9 +105,7 @@ public final class UpgradeCommand {
     }
     for (int index = 0; index < config.gateways().size(); index++) {
       ClusterConfig.Gateway gateway = config.gateways().get(index);
-      if (!gateway.ingressPorts().isEmpty()) {
-        servers.add(probeServer(access, Principal.ofGateway(index), gateway.getIngressAddress(0)));
-      }
+      servers.add(probeServer(access, Principal.ofGateway(index), gateway.getIngressAddress(0)));
     }
     MemberList members = access.credentials().getMembers();
     servers.removeIf(server -> members.getEntry(server.principal).isRemoved());

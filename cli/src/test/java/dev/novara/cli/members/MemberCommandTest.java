@@ -74,8 +74,7 @@ class MemberCommandTest {
     Path oldCertificate = hosts.resolve("old.certificate");
     long step = Long.parseLong(runCommand("halt").assertSuccess().replaceAll("\\D", ""));
     runCommand("resume").assertSuccess();
-    runCommand("certificate", "--timeout-ms=60000", "--step", step, "-o", oldCertificate)
-        .assertSuccess();
+    runCommand("certificate", "--step", step, "-o", oldCertificate).assertSuccess();
     List<Integer> ports = FreePorts.findPorts(2);
 
     runCommand("member", "replace", "replica2", "--port", ports.get(0), "--feed-port", ports.get(1))
@@ -92,8 +91,7 @@ class MemberCommandTest {
     runNovara("book", "--key-of-firm=0", "--timeout-ms=" + TIMEOUT.toMillis(), "-c", firmFile)
         .assertSuccess();
     Path newCertificate = hosts.resolve("new.certificate");
-    runCommand("certificate", "--timeout-ms=60000", "--step", step, "-o", newCertificate)
-        .assertSuccess();
+    runCommand("certificate", "--step", step, "-o", newCertificate).assertSuccess();
     for (Path certificate : List.of(oldCertificate, newCertificate)) {
       runNovara("verify", certificate, "-c", firmFile).assertSuccess();
     }

@@ -72,6 +72,8 @@ public final class BinaryGateway implements AutoCloseable {
     ClusterConfig.Gateway gateway = config.gateways().get(index);
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     Credentials credentials = keys.loadCredentials(Principal.ofGateway(index));
+    credentials.setReplacementHandler(
+        cause -> AgentThreads.haltProcess(Thread.currentThread(), cause));
     IngressShards shards = IngressShards.from(config);
     SharedFiles files = SharedFiles.load(config, index);
     BinaryAcceptor acceptor =

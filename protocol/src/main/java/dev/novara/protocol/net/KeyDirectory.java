@@ -168,9 +168,11 @@ public final class KeyDirectory {
     return MemberFile.readList(directory);
   }
 
-  /** Needs no other file of {@code directory}, which need not exist. */
+  /** For a caller that needs no key, and so may have no access to {@code directory}. */
   public static MemberList readMembers(Path directory) {
-    return MemberFile.readList(directory);
+    return Files.isReadable(directory.resolve(MemberFile.NAME))
+        ? MemberFile.readList(directory)
+        : MemberList.EMPTY;
   }
 
   PublicKeys getPublicKeys(MemberList members) {
