@@ -81,6 +81,8 @@ against 0.15 and 0.5 µs for the others, and 11% of them lost. A taker follows a
 | 48 (kept) | 18% |
 | 128 | 19% |
 
+In another such run, made-up limit orders that cross the spread lowered BUSY from 15.2% to 13.1%. With a scratch book of 6 prices instead of 64, whose takers walk queues, it was 11.7%. The noise is about 1.5 points.
+
 ## Wrong turns
 
 - Dry runs with large takers became long orders. That occupied the round thread, and two scenarios that wait for a long order took a dry run for it. A quantity of at most 8 gave the same BUSY share.

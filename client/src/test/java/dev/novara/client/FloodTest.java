@@ -10,6 +10,7 @@ import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,22 @@ final class FloodTest {
 
     assertThat(runLoad(1511, 14, 14, 14, 14, 14, 14, 14)).isGreaterThan(stepCount * 95 / 100);
     assertThat(clients.getFirst().answers).hasSizeGreaterThan(90).noneMatch(Answer::isBusy);
+  }
+
+  @Test
+  void eachStepOfAlternatingRoundsIsAnsweredOnce() {
+    long stepCount = runLoad(1511, 14, 14, 14, 14, 14, 14, 14);
+    long firstStep = book.getLastStep() - stepCount + 1;
+    lanes.expireBound();
+
+    assertThat(
+            clients.stream()
+                .flatMap(client -> client.poll().stream())
+                .mapToLong(Answer::step)
+                .filter(step -> step >= firstStep)
+                .sorted()
+                .toArray())
+        .isEqualTo(LongStream.rangeClosed(firstStep, book.getLastStep()).toArray());
   }
 
   /** Returns the steps of the last 3 ms of a load, whose responses the clients then have. */

@@ -18,6 +18,7 @@ final class CacheWarmer {
   static final int REQUEST_COUNT = 4;
 
   private static final int INTERVAL_NANOS = 6000;
+  private static final int PRICE_RANGE = 64;
 
   private final OrderBook book;
   private final IdleFlow flow;
@@ -34,7 +35,7 @@ final class CacheWarmer {
 
   CacheWarmer(OrderBook book, LaneSweeper sweeper, FirmGate firmGate) {
     this.book = book;
-    flow = new IdleFlow(book);
+    flow = new IdleFlow(book, PRICE_RANGE);
     this.sweeper = sweeper;
     this.firmGate = firmGate;
   }

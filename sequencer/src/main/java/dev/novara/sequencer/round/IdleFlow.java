@@ -11,11 +11,11 @@ import java.util.SplittableRandom;
  * turns, and their prices and targets are those that real requests to the same book probably have.
  */
 final class IdleFlow {
-  /** A passive order is up to this many ticks behind the best price. */
-  private static final int PRICE_RANGE = 64;
-
   /** An order improves the best price, and a taker passes it, by up to this many ticks. */
   private static final int AGGRESSIVE_TICKS = 2;
+
+  /** One in this many limit orders and replaces crosses the spread. */
+  private static final int ORDERS_PER_CROSSING = 4;
 
   /** A target's id is less than this below that of the firm's newest order. */
   private static final int TARGET_RANGE = 8;
@@ -31,14 +31,17 @@ final class IdleFlow {
   };
 
   private final OrderBook book;
+  private final int priceRange;
   private final SplittableRandom random = new SplittableRandom(1);
   private int firm;
   private long header;
   private long targetOrderId;
   private long priceQuantity;
 
-  IdleFlow(OrderBook book) {
+  /** A passive order is less than {@code priceRange} ticks behind the best price. */
+  IdleFlow(OrderBook book, int priceRange) {
     this.book = book;
+    this.priceRange = priceRange;
   }
 
   /** Replaces the request that the getters describe. */
@@ -47,11 +50,12 @@ final class IdleFlow {
     int type = TYPES[random.nextInt(TYPES.length)];
     int side = random.nextInt(OrderFlags.SELL + 1);
     int direction = 2 * side - 1;
+    boolean isCrossing = type == OrderType.IOC || random.nextInt(ORDERS_PER_CROSSING) == 0;
     long price =
-        type == OrderType.IOC
+        isCrossing
             ? (long) book.getBestPrice(side ^ OrderFlags.SELL) - (long) direction * AGGRESSIVE_TICKS
             : book.getBestPrice(side)
-                + (long) direction * (random.nextInt(PRICE_RANGE) - AGGRESSIVE_TICKS);
+                + (long) direction * (random.nextInt(priceRange) - AGGRESSIVE_TICKS);
     header = StepBatch.packHeader(firm, type, side);
     long targetDistance = (long) random.nextInt(2) * random.nextInt(TARGET_RANGE);
     targetOrderId =

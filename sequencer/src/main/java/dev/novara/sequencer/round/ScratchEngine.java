@@ -18,12 +18,16 @@ public final class ScratchEngine implements AutoCloseable {
   private static final int MAX_REQUEST_COUNT = 12;
 
   private static final VenueSettings VENUE = new VenueSettings(4, MAX_REQUEST_COUNT, 256);
+
+  /** So narrow that a price has a queue of several orders, as in a real book. */
+  private static final int PRICE_RANGE = 6;
+
   private static final int BOUND_NANOS = 5000;
   private static final int RING_CAPACITY = 16;
   private static final int QUEUE_CAPACITY = 1024;
 
   private final OrderBook book = new OrderBook(VENUE);
-  private final IdleFlow flow = new IdleFlow(book);
+  private final IdleFlow flow = new IdleFlow(book, PRICE_RANGE);
   private final StepQueue queue = new StepQueue(QUEUE_CAPACITY);
   private final StepBatch steps = new StepBatch(QUEUE_CAPACITY);
   private final EventBatch events = new EventBatch(QUEUE_CAPACITY);
