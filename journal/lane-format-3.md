@@ -7,6 +7,8 @@ or fairness, an 8-bit checksum, and a timestamp that wrapped after 137 s. The ai
 
 **That failed.** Alone, the product's round applies about as much as 0.5.0 with AVX-512. It applies a tenth less without AVX-512, and did so in a whole cluster too. What the change did give is a format without handles, with stronger checksums, and a header-only C library.
 
+[A later entry](round-instructions.md) replaced the request's checksum and removed the vector checks.
+
 All figures are from a shared 32-vCPU AMD EPYC virtual machine with AVX-512, while builds loaded 12 of its CPUs. Unless they name `bench`, they are of `scripts/compare-rounds` at 40M/s offered, with
 25-30 turns of 40 ms for each variant and no replication. Equal variants differ by up to 4%, so compare only within a row, and take smaller differences for noise.
 

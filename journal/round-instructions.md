@@ -5,7 +5,8 @@
 With [lane format 3](lane-format-3.md), a round applied less than release 0.5.0, and half of its time was outside the book. The aim was to bring those stages to their roofline, with AVX2 as
 with AVX-512.
 
-**The changes gain about a tenth together with AVX-512. The rest of the time is two rounds of cache misses and about 120 instructions for each step, and every attempt to hide either lost.**
+**That aim was missed. The changes gain about a tenth with AVX-512, and about 15% with AVX2.** The rest of the time is cache misses and about 110 instructions for each step, and every attempt to hide the misses lost
+or gained under 2.5%. With the faster book, the round applies 1.26-1.28 times as much as 0.5.0, where the target was twice.
 
 ## Method
 
@@ -17,9 +18,25 @@ host with AVX2.
 - One engine switched between variants every 0.8 ms, in shuffled cycles, and each slice was divided by the mean of its 24 neighbors. Equal variants then agree within 0.3%. Turns of 12 ms gave 1.3%, and a turn
   that followed another build's was 7% slower, because its book had left the caches.
 
+## Result
+
+One run each on Zen 5, in turns of 40 ms with 0.5.0. They include the changes to the book and to the planner's reserves of the same period.
+
+| Case | 0.5.0 | Now | Ratio | Target |
+|---|---|---|---|---|
+| 40M/s offered | 9.95M/s | 12.70M/s | 1.28 | 2 |
+| The same with AVX2 | 10.35M/s | 13.08M/s | 1.26 | 2 |
+| Wide prices | 4.74M/s | 8.68M/s | 1.83 | 1.5 |
+| A bound of 20 µs | 13.87M/s | 19.91M/s | 1.44 | 3 |
+| 80M/s offered | 12.14M/s | 15.94M/s | 1.31 | No less than 90% of lower rates |
+| BUSY at 5M/s, with AVX2 | 4.8% | 3.7% | | 3% |
+
+A book of 10M orders was not measured in the rig. The prototype was not run again: its profile had the same waits, about 345 ns for the tails and 300 ns for the slots. It checked a request in about 4 ns instead of 6, answered it in 1.7
+instead of 4.4, and staged its steps in the queue.
+
 ## Each change
 
-Times are ns in a round of 30-38 steps on Zen 5.
+Times are ns in a round of 30-38 steps on Zen 5. The changes of the first stage were built together, so they have only their stages' times, which come from different runs.
 
 | Change | Before | After | Applied |
 |---|---|---|---|
@@ -30,6 +47,7 @@ Times are ns in a round of 30-38 steps on Zen 5.
 | The clock is read after the slots' loads, so no request is staged that the round has no time for. That also removed the second staging after a preemption. | 225 for the engine's own code | 135 | |
 | All of the above, in equal turns with the code before | 10.48M/s | 10.88M/s | +4% with AVX-512 |
 | The count of open requests uses only operations that AVX2 has. A conversion to a double replaces the count of leading zeros. | 130 with AVX2 | 50-75 | |
+| All of the above with AVX2 | 10.76M/s | 11.85M/s | +10% |
 | The sweep's loop is unrolled eight times. | | | +1.4%; +1.7% on Zen 3 |
 | The count of each lane's applied requests reads the lane with one load. | | | About +1.3% |
 | The planner has two averages of the time after a commit, with and without the [book's maintenance](generational-book.md), and asks the book which follows. | | | +1.9%; +1.3 to +1.8% on Zen 3; +1.5% at 10M/s |
@@ -82,3 +100,9 @@ Incorrect variants give bounds: 5% without the copy to the step queue, 1.3% with
 
 In 6 s of the rig, which has no freeze forecast, 2,750 decisions were more than 15 µs old, as in a host freeze, and about 165 were 5-15 µs old. In 52 of those the responder had read the clock in time, just before
 its compare-and-set. So the guards' margin is not the cause: 99% of the other decisions of a guard came by 4.8 µs. What remains needs cores that no interrupt reaches.
+
+## What is left
+
+Of a round's 3,900 ns, about 950 are waits for the lines of other dies: the tails, the slots, the notification and the queue. Clients and an encoder on the round's die would cut them to a third. Four clock reads take 180 ns,
+and each pays for itself. A vector check of the slots would save about 70 ns with AVX-512 only, for a second copy of the checks. With a bound of 20 µs a step costs 32 ns outside the book and 35 in it, so three times
+0.5.0 needs a second thread for the lanes. By the formula of [lane format 3](lane-format-3.md#where-the-time-goes), such a thread gains nothing at 5 µs, where its two further transfers shorten the window.
