@@ -45,6 +45,9 @@ expired although the thread was idle on average. It is now a quarter of the fina
 and much of the rest in TLS, for each message and not for each request. Their turn over all sockets then takes milliseconds, and the busiest firm's 1,024 unanswered requests
 limit its rate. That is the column of refusals. More gateway threads for each ingress thread are the next thing to try; `--gateways` gives them today.
 
+Two later runs, with no change to the binary protocol's path, applied 3.7M/s and 4.5M/s, with medians of 331 µs and 68 µs at 100,000/s. The round and the book
+had become faster meanwhile, but the host's load differed too, so we claim no gain. Both still miss the targets.
+
 ## Failover
 
 With `--gateways 2 --sequencer-hosts 2` at 20,000/s:
@@ -53,5 +56,7 @@ With `--gateways 2 --sequencer-hosts 2` at 20,000/s:
 |---|---|---|
 | `kill:host` | 91 ms, of which the election timeout is 50 | 97 ms |
 | `pause:gateway0` | | 41 ms |
+
+Over FIX, with 300 sessions at 2,000/s, the longest wait for an answer after `kill:host` was 897 ms. Those firms make a new TLS handshake and Logon, which a binary client has made in advance.
 
 A standby runs `IngressWarmUp`, because it serves no session before its takeover. We did not measure a takeover without it.
