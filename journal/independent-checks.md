@@ -74,7 +74,54 @@ Most runs are of intermediate builds, which merged the branches that were about 
 | History checker, pauses, spinning | 14 epochs, and 1,245 revoked results | 3,600 | 1.7M | Passed |
 | All five disks replaced in turn, with a kill during one backfill | `backup` refused the backfilling replica | 6 | 21M | Five equal trade records |
 
-Two runs ended at their timeouts and show nothing: the history checker's mixed faults at a load of 160, and `trades` through the feed after the backfills. The latter had 250 s at a load over 100.
-A backfilled replica replays from block 1, and that thread then had a low priority. It has been raised since, but I did not isolate the cause or repeat the run.
+## Two runs that had timed out
 
-Not checked: the vector code and remote clients on a spinning cluster, separate machines, real power loss, and the Python client.
+| Run | Cause | Repeated at a load of about 65 |
+|---|---|---|
+| History checker, mixed faults | At a load of 160, the start and the faults used up the 240 s of my own timeout. The logs show elections and handovers until its last second. | Passed in 150 s, with 15 epochs. |
+| `trades` through the feed after five backfills | The client leaves a replica that supplies under half of the outstanding steps in 10 s, and doubles that time. Each new replica must replay to the position first. Their feed threads waited for a CPU two thirds of the time. | 18.6M steps took 68 s on three replicas in turn, and equalled the rows of two directories. |
+
+## The second set of redesigns
+
+These checks cover the lazily linked book, the quiet rounds, zeroed segment files, the member list, and FIX sessions in the log. The load was 60 to 190.
+
+| Found by | Bug | State |
+|---|---|---|
+| One failure in CI | [A resumed gateway renewed a registration of an ended session](bugs/renewal-outruns-end-of-session.md) | Fixed, and then replaced by binds |
+| Reading | [The limiter of real-time threads could not preempt them](bugs/real-time-limit-cannot-preempt.md) | Fixed |
+| Reading the new FIX guide, then real processes | A fill that a backup held as unreported was sent again after the restore, without PossResend. | Fixed |
+| Reading | No simulator seed used zeroed files, because only a spinning replica enabled them. | Seeds from 1,000,000 on do, and find a planted bug. |
+| Reading | A drop copy formats old trades with the present tick size. | A [known issue](../docs/known-issues.md#without-a-test) |
+| The audit | [A false report of an applied BUSY request](bugs/audit-blames-damaged-lane.md) | Fixed in the audit |
+| The audit | After a restore, the audit's FIX firm never repeated a reset whose Logon had been dropped. | Fixed in the audit |
+
+The FIX bug lay where two features met: the log became the session store, so a restore now also rolls back the record of what a firm has been told.
+
+| Run | Had | Result |
+|---|---|---|
+| The book beside the jar of 0.5.0 | 104M steps with rollbacks and snapshots; 88M of them with cache warming, and 24M with queries and snapshots that overlap further steps | Equal |
+| Simulator, seeds 1,000,000 to 1,000,699 | 11,752 segments in zeroed files | Passed |
+| A Python client, written from the binary protocol's page alone | Two hosts and gateways; kills, pauses, a wiped disk and prunes; 140,000 final and 71 revoked results and events | Equal to the log |
+| `examples/binary/first_order.py`, 75 times in that run | The same faults | 74 correct results, and one clear error in a failover |
+| That client, with a key directory for each process | Three replacements of a running or paused replica, four key rotations, and two sequencer kills | Equal to the log; each old replica stopped by itself |
+| Six FIX firms that pick one of two gateways at each Logon, three runs | 25 faults: kills, stalls, partitions, old caches, revocations and a prune; 376 Logons | Reports equal to the log |
+| `bench --via binary`, spinning | Two hosts; a paused and a killed sequencer, a killed gateway; 3.1M steps | History correct |
+| `bench`, the open, spinning | Two failovers, a rolled-back replica, a killed client | History correct |
+| `bench` on five real-time replicas that share two CPUs | 15.7M steps; a kill and two pauses | History correct, and no finality notice over 30 ms. The appliers got almost no CPU. |
+| Audit, `--upgrade-from` 0.5.0, `--fix`, seed 103 | The import of a store; 19,802 FIX requests | **Failed** its 90 s for recovery, at a load of 180: the gateway's start and the import took 30 s each. All checks of the data passed. |
+| Audit, `--spin --fix`, seed 35 | 12 recorders on the replicas' CPUs | **No verdict**: my timeout ended its check. FIX firms could hardly log on for the first 60 s, because each FIX message now waits for a replica's applier. |
+
+### The reproductions of earlier bugs
+
+Earlier model testers had left 128 scripts that each show one bug on real processes. On `f959b981`, which precedes these redesigns, 118 found no bug.
+
+| Count | The other scripts |
+|---:|---|
+| 3 | Use a step that the product has refused since release 0.5.0. |
+| 1 | Writes to an offset of the former lane format. An adapted copy had found no bug. |
+| 3 | Ran into a timeout or missed a precondition on the loaded host, and show nothing. |
+| 1 | Showed a revoked mass cancel in a handover, at a load of 120 and an election timeout of 25 ms. The sequencer had waited its ten timeouts for votes, as documented. On idle CPUs the result became final. |
+| 1 | Opens a killed client's state of release 0.2.0 without a feed. The new lane format needs one for unanswered requests, and the error says so. |
+| 1 | Expects a ClOrdID after the loss of a gateway's store. The quantities were right, and that store no longer exists. |
+
+Not checked: separate machines, real power loss, drop copies on real processes, and a complete spinning audit of these redesigns.

@@ -181,8 +181,11 @@ final class FixSession {
     long number = message.getLong(Tag.MSG_SEQ_NUM);
     String type = message.getType();
     if (reset == Reset.UNCONFIRMED && !type.equals("A")) {
-      // Only a gateway that has the old numbers finds those of this Logon too low.
-      reset = message.get(Tag.TEXT).contains("too low") ? Reset.DUE : reset;
+      // Only a gateway that has not stored the reset gives one of these reasons.
+      String reason = message.get(Tag.TEXT);
+      if (reason.contains("too low") || reason.contains("log on with ResetSeqNumFlag")) {
+        reset = Reset.DUE;
+      }
       disconnect();
       return;
     }
