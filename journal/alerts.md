@@ -16,7 +16,7 @@ The loss of the leader's host raised only a warning about an exporter. The rules
 The histogram's sum is in microseconds. In nanoseconds, 40M steps/s at 5 ms would overflow it in 13 hours.
 
 Only the round thread knows the response times, and a bucket for each response would cost it a load from each slot and a search. It instead measures about one response in each millisecond, and passes it through a ring to the replication thread,
-with the count of responses that it stands for. Other rounds pay one addition and two comparisons, after their commit. A sample is due after a count of responses, because a timer would mostly choose the first round after a pause.
+with the count of responses that it stands for. Other rounds pay one addition and two comparisons, after their commit. A sample is due after a count of responses, because a timer would mostly choose the first round after a pause. The effect on goodput was not measured.
 
 ## Check
 

@@ -77,6 +77,9 @@ The runbooks were followed once on 11 network namespaces, each with its own key 
 | `bench` at 500 requests/s during those steps | 164,921 requests, all final, none revoked |
 | Afterwards, without load: `member add`, `handover --to`, `member remove`, and a rotation of the operator's key | Healthy. The first certificate still verified. |
 
+A spinning cluster on one host, with the default election timeout of 50 ms, was tried once under `bench` at 500,000 requests/s. `rotate-key` of a replica took 5.2 s, that of the leader 4.5 s, and `replace` of a replica 3.3 s.
+All 9,744,076 applied requests became final, the latest after 23 ms. The only election was the leader's handover.
+
 Gateways were changed only in `GatewayMembersTest`, on one host.
 
 ## Limits
