@@ -86,3 +86,17 @@ These are all whole runs with bursts of the open, on 20 CPUs, in their order. Bu
 The zeroed files shorten the usual flush and the median. They show no gain in the p99 or in late notices on this busy host, so the targets of 3 ms and 0.01% are not met here.
 The cost of writing the zeros is unresolved too. At 0.3M steps/s, in turns, the p99 was 4.1, 15.4, 3.2 and 2.9 ms without it, and 12.3, 10.2 and 4.0 ms with it.
 The seal interval stays at 1 ms: a shorter one doubles the flushes of a light load, and gained in only one run.
+
+Three later pairs ran the open without a fault, in turns, with and without the pool in one build. The load on the other CPUs was about 150, and the steal time 0.01-0.16%.
+
+| Pair | Files | Applied, M/s | Mean flush, ms | p50, ms | p99, ms | Late notices |
+|---|---|---|---|---|---|---|
+| 1 | New | 13.7 | 0.77 | 2.3 | 8.6 | 0.72% |
+| | Zeroed | 8.6 | 0.55 | 1.6 | 9.6 | 0.97% |
+| 2 | New | 9.7 | 0.85 | 2.4 | 8.1 | 0.51% |
+| | Zeroed | 10.9 | 0.41 | 1.5 | 6.8 | 0.41% |
+| 3 | New | 14.4 | 0.62 | 1.7 | 3.0 | 0.07% |
+| | Zeroed | 7.8 | 0.59 | 1.8 | 3.8 | 0.45% |
+
+Two of the pairs applied much less with the pool. It writes nothing during a burst, and the round's rate varies that much with the state of its core, but three pairs do not exclude a cost. That needs an idle host.
+In several runs the latest notice took far longer than any timed stage, such as 47 ms against 17 ms on a tmpfs. So some lateness arises in the replication thread or in the clients' polling, which have no timer.
