@@ -28,7 +28,6 @@ final class Matcher {
 
   private final long base;
   private final PriceBand band;
-  private final MakerPrefetcher makerPrefetcher;
   private final OrderSearch search;
   private final OrderLinker linker;
   private final OrderStore store;
@@ -66,8 +65,7 @@ final class Matcher {
       OrderStore store,
       int capacity,
       EventBatch events,
-      PriceBand band,
-      MakerPrefetcher makerPrefetcher) {
+      PriceBand band) {
     this.search = search;
     this.linker = linker;
     this.store = store;
@@ -75,7 +73,6 @@ final class Matcher {
     this.events = events;
     this.base = base;
     this.band = band;
-    this.makerPrefetcher = makerPrefetcher;
     fillCheck = new FillCheck(search, new RangeTotals(base));
   }
 
@@ -213,7 +210,6 @@ final class Matcher {
         continue;
       }
       int quantity = Math.min(Orders.getQuantity(base, maker), remainingQuantity);
-      makerPrefetcher.recordFill(maker, Orders.getQueuedRank(base, maker));
       band.recordTrade(takeQuantity(EventBatch.TRADE, maker, quantity));
       tradedQuantity += quantity;
       remainingQuantity -= quantity;

@@ -53,7 +53,6 @@ public final class OrderBook implements AutoCloseable {
   private final OrderLinker linker;
   private final LinkPolicy linkPolicy;
   private final Maintenance maintenance;
-  private final MakerPrefetcher makerPrefetcher;
   private final OrderStore store;
   private final PassiveLimits passiveLimits;
   private final Matcher matcher;
@@ -97,7 +96,6 @@ public final class OrderBook implements AutoCloseable {
     var table = new OrderTable(base, capacity);
     pages = new PricePages(base, layout, capacity);
     var prefetcher = new Prefetcher(base);
-    makerPrefetcher = new MakerPrefetcher(base, prefetcher);
     search = new OrderSearch(base);
     warmer = new YoungMemoryWarmer(base, search);
     nursery = new Nursery(base);
@@ -107,16 +105,7 @@ public final class OrderBook implements AutoCloseable {
     maintenance = new Maintenance(base, nursery, table, removals, linker, pages, prefetcher);
     passiveLimits = new PassiveLimits(base, controls);
     store = new OrderStore(base, nursery, removals, passiveLimits);
-    matcher =
-        new Matcher(
-            base,
-            search,
-            linker,
-            store,
-            capacity,
-            batchEvents,
-            controls.getBand(),
-            makerPrefetcher);
+    matcher = new Matcher(base, search, linker, store, capacity, batchEvents, controls.getBand());
     var rules = new StepRules(base, search, linker, store, matcher, controls, passiveLimits);
     batch =
         new Batch(
@@ -278,7 +267,6 @@ public final class OrderBook implements AutoCloseable {
     removals.commit();
     controls.commit();
     passiveLimits.commit();
-    makerPrefetcher.prefetchIfDue();
     linkPolicy.linkOrders(stepCount, orderBytes);
     maintenance.maintainIfDue(stepCount, !isPending());
     committedStep += appliedCount;
