@@ -16,3 +16,47 @@ its response, and unlinked after it. On the open, seven of eight orders die in t
 | Maintenance | Unlinking and promotion run once for up to 128 steps. | They share one round of misses, and the mispredicted ends of seven loops. |
 
 A step that needs the backlog may follow uncommitted cancels of unlinked orders. Skipping those would leave them unlinked after a rollback, so the book reverts the log, links, and replays the log.
+
+## The cost: a step that needs the backlog
+
+Linking the longest backlog is about 14,000 records. I estimate 30 µs for the open's prices and about 1 ms for wide ones; it was not timed. The step then loses its round, and is answered BUSY. The links survive
+the rollback, and the book links each batch in its commit for the next million orders, so the retry and all similar steps are as fast as before. An idle sequencer has no backlog.
+
+The alternative was a logged change of the rules, which answers every mass cancel and wide `fok` as pending. It would have kept two sets of rules for ever, for the sake of old logs.
+
+## Results
+
+RESULTS
+
+## Each change
+
+The flows alone are batches of 30 steps with a capacity of 375,000. "In the round" is `scripts/compare-rounds` at 40M/s offered. Equal variants differ by about 3%.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| The design above, with two rounds of misses in each maintenance | 1.05 alone, 0.99 in the round. The time before the commit fell, and the commit grew by as much. | Yes |
+| No prefetch of the tombstones' neighbors. Their stores come last, and drain while the round goes on. | 1.10 alone; later 1.03-1.06 alone and 1.03 in the round | Yes |
+| A horizon 256 leaves deep instead of 48, found in parts of 12 leaves | Wide prices went from 0.93 to 1.59 times the previous book, together with the next row. With 48, takers passed it once in a million steps, so the book was never lazy. | Yes |
+| Two passes for allocation and admission, intervals in the operation table, and a shortcut for `ioc` and `market` | Not separated; with the rows above, 1.12 on the open. The single pass had 105 instructions for each order, and kept two of its counters in vector registers. | Yes |
+| Maintenance after 128 steps instead of each batch | 1.11 in the round. On Zen 3: 0.90 for 50 steps, and 0.99 for 256. | Yes |
+| Prefetching from a list, instead of inside the listing loops | 1.09 in the round. The loops had too many instructions for each line to fill the reorder buffer with misses. | Yes |
+| An interval that shrinks so that a run loads 40 lines | Not timed. With a fixed interval, a deep book's batches had a 99th percentile of 15 µs instead of 7. | Yes |
+| A `fok` reads each page of totals from the directory on, by fours and with a mask of its keys | 1.97 with 10% unfillable `fok` orders, which is level with 0.5.0 again | Yes |
+| A shortcut for an order that only a count can reject | 1.17 in a full book | Yes |
+PREFETCH
+| Prefetching the node of a survivor's bucket | 0.96-1.02 | No |
+| A table for 105,000 orders instead of 375,000 | None, in one run with an equal state of the host | No |
+| A nursery of 8,192 or 32,768 orders; an index of 16,384 chains | 0.91, 0.95 and 0.94 in one run on Zen 3 | No |
+
+## Wrong guesses
+
+- **Time after the commit is not cheap.** The round's model weights it half. But the round applies the requests that arrive between its commit and its next sweep, and the commit already filled that window.
+  So the first version, with 22 instead of 31 ns a step before the commit, gained nothing.
+- **A miss is not free because others are in flight.** A round of misses takes about 200 ns, and each further line 7-9 ns in a loop of loads alone. Stores hide their misses entirely, but only if few stores follow them.
+- **The lazy paths were hardly tested by the existing flows,** whose mass cancels keep the book eager. With parameters that make a backlog grow again at once, 2 of 120 seeds failed: a horizon that moved inward left the
+  cached best order unchecked, a bound then passed the horizon, and a near order was taken for a far one. `OrderBookBatchTest` now runs each flow with such parameters too.
+
+## What is left
+
+An order that survives costs about eight cache lines: its bucket and its node twice, and four neighbors. That is a third of the book's time on the open, for one order in eight. Nodes that lie in each firm's
+order, and queues that drop dead entries in bulk, could halve it. A taker with two fills takes about 150 ns, mostly in mispredicted branches and dependent loads.

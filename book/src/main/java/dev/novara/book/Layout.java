@@ -140,14 +140,14 @@ final class Layout {
   /** References whose lines the prefetch pass loads. */
   static final int PREFETCH_LIST = TOMBSTONES + LIST_BYTES;
 
-  /** The ranks whose leaves are split next. */
+  /** The 32-bit ranks whose leaves are split next: at most the nursery and two reverted batches. */
   static final int SPLIT_LIST = PREFETCH_LIST + 2 * LIST_BYTES;
 
   /** The most changes of orders in a batch: each step's makers, its target and its own order. */
   static final int MAX_BATCH_CHANGES = MAX_STEPS_PER_ROUND * (MAX_EVENTS_PER_CALL + 1);
 
   /** The entries of {@link RemovalLog}. */
-  static final int REMOVALS = SPLIT_LIST + 5 * LIST_BYTES;
+  static final int REMOVALS = SPLIT_LIST + 10 * LIST_BYTES;
 
   /** The ring of {@link PriceTotals}. */
   static final int DIRTY_RING = REMOVALS + MAX_BATCH_CHANGES * ITEM_BYTES + LIST_BYTES;
