@@ -1,5 +1,7 @@
 # The generational book
 
+[Lazy links](lazy-links.md) later changed the records, the linking and the commit that this entry describes.
+
 ## Problem
 
 The book limited the round, the standby and the replicas alike. It applied one step at a time, so each step paid a mispredicted branch on its

@@ -171,7 +171,7 @@ final class OrderLinker {
     linkAllOrders();
   }
 
-  /** Links all orders of the earlier steps. With the longest backlog it takes about 1 ms. */
+  /** Links all orders of the earlier steps. The longest backlog takes 0.2 to 3 ms. */
   void linkAllOrders() {
     long committedEnd = Math.min(nursery.getCommittedPosition(), nursery.getStepPosition());
     if (linkPosition < committedEnd) {
