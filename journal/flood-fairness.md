@@ -81,4 +81,4 @@ I expected quiet rounds to replace the flood's short rounds too. They lost there
 | With that, but equal shares instead of the flooding lanes last | 7.2M/s, 5% | 6.7M/s, 9% |
 | With that, and quiet rounds after any that sheds by time | 7.5M/s, 5% | 6.5M/s, 14% |
 
-The second row is the commit "Give quiet lanes a round of their own, also in a flood". The first flood test compared the lanes with the planner's estimate for short rounds, and did not detect the flood beside 5M/s: 43% BUSY.
+The second row is the commit `215a6be8`. The first flood test compared the lanes with the planner's estimate for short rounds, and did not detect the flood beside 5M/s: 43% BUSY.

@@ -191,3 +191,4 @@ With the [cheaper checksum](lane-format-3.md), these are the results in the comp
 
 A saturated lane 0 now sends 16.6-18.6M/s, depending on the host, where `zipf_1_6.toml` needs 18M/s. In a profile at 60 ns a request, the library had about 55% of the samples, or 33 ns: staging 16%, publishing 6%, polling and
 delivering 28%, and its part of the clock reads. A third of that is the fence and the two cache misses of each batch of 48. So the library meets its 35 ns, and the generator its schedule unless its core is slow.
+At Zipf 1.1 the same 14 threads enqueued 79.9M/s of a scheduled 80M/s.

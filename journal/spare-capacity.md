@@ -64,3 +64,17 @@ Stretching every stage by half in the rig showed how steep that is: 45-50% BUSY 
 | With that, and maintenance after at most 6 batches instead of 11 (kept) | 2.7% | 3.9% | 12.2% |
 
 The price is a backlog at 5M/s as at 40M/s: the first mass cancel or `fok` in a million orders links it, and can lose its round.
+
+## Whole runs
+
+Two alternating pairs on 20 CPUs of the development host, with 5 generator threads and a load average of over 100 on the other CPUs. Each run had the phases of a row, in order:
+
+| BUSY | `race.toml` | The first 200 ms at 5M/s | 5M/s | 10M/s |
+|---|---|---|---|---|
+| 0.5.0 | 26%, 24% | 20%, 8% | 8%, 10% | 32%, 18% |
+| Now | 13%, 11% | 17%, 27% | 5%, 5% | 17%, 12% |
+
+**The aims of 5%, 3% and 8% are missed.** The cause of the first 200 ms was not examined. One earlier run with the book's changes had 3.4% at 5M/s and 8.2% at 10M/s.
+
+These runs had 2,200-2,400 late responses, against 80-530 for 0.5.0, and most were in stalls of all CPUs. I suspected the guard's new cutoff. But when both cutoffs took turns of 17 ms at 10M/s,
+the old and the new one had 10,681 and 9,985 late responses in one run, and 847 and 908 in another. The rise is not explained. Those runs also showed no gain in BUSY from the new cutoff.
