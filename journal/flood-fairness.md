@@ -70,6 +70,9 @@ The cost is proportional to the quiet requests, if a round first checks whether 
 Lost rounds and freezes cause about half of those 12%. At first every idle lane was quiet at any load. That raised the BUSY share of `race.toml` from 24% to 54%, because all of its lanes are idle between two races.
 Lanes are now quiet only after an interval of sustained overload.
 
+With the book's [lazy links](lazy-links.md), the same load gave 24% against 59%, for 4% of the goodput. The likely cause is the book's maintenance, which follows every second or third long round and delays the quiet round by over 1 µs.
+Running it after the quiet round instead was not tried.
+
 I expected quiet rounds to replace the flood's short rounds too. They lost there, because the short rounds of a flood read few changed tails, and so have a small fixed cost themselves. Two lanes flood with about 15M/s each:
 
 | Design | Others at 2M/s: goodput, their BUSY | Others at 5M/s |
