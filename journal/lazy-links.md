@@ -81,6 +81,7 @@ The flows alone are batches of 30 steps with a capacity of 375,000. "In the roun
 - **A miss is not free because others are in flight.** A round of misses takes about 200 ns, and each further line 7-9 ns in a loop of loads alone. Stores hide their misses entirely, but only if few stores follow them.
 - **The lazy paths were hardly tested by the existing flows,** whose mass cancels keep the book eager. With parameters that make a backlog grow again at once, 2 of 120 seeds failed: a horizon that moved inward left the
   cached best order unchecked, a bound then passed the horizon, and a near order was taken for a far one. `OrderBookBatchTest` now runs each flow with such parameters too.
+  The search for that fault turned up a second, which 100 seeds do not reach: a horizon moved ahead of a long order, which then rested unqueued. `LazyLinkTest` forces it.
 
 ## What is left
 

@@ -108,6 +108,24 @@ final class LazyLinkTest {
     assertThat(book.getNewestOrderId(FAR_FIRM)).isEqualTo(FAR_ORDER_COUNT);
   }
 
+  /** A horizon that moved ahead of the order would leave it classified as far, and unqueued. */
+  @Test
+  void longOrderThatRestsBeyondTheHorizonBecomesTheBestOrder() {
+    var parameters = new LinkPolicy.Parameters(0, 0, 1, 128);
+    try (var lazyBook = new OrderBook(book.getSettings(), 1, parameters)) {
+      var steps = new StepBatch(NEAR_ORDER_COUNT);
+      for (int index = 0; index < NEAR_ORDER_COUNT; index++) {
+        steps.add(0, OrderType.LIMIT, SELL, index + 1, NEAR_PRICE + index / 100, 1, 0);
+      }
+      lazyBook.applyAll(steps);
+      assertThat(lazyBook.getDepth(SELL, 1)).hasSize(1);
+      steps.setCount(0);
+      steps.add(TAKER_FIRM, OrderType.LIMIT, BUY, 1, FAR_PRICE, NEAR_ORDER_COUNT + 1, 0);
+      lazyBook.applyAll(steps);
+      assertThat(lazyBook.getBestPrice(BUY)).isEqualTo(FAR_PRICE);
+    }
+  }
+
   private long getBacklogCount() {
     return book.getLinker().getBacklogBytes() / Layout.ORDER_BYTES;
   }
