@@ -8,9 +8,11 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.gateway.FixClient;
 import dev.novara.gateway.GatewayCluster;
 import dev.novara.protocol.ExpectedToFail;
+import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +58,15 @@ final class LongStepTest {
   private static long countEventsBeforeResult(GatewayCluster venue, int firm) {
     var lane = Principal.ofLane(venue.config.venue().getLane(firm));
     var credentials = KeyDirectory.open(venue.config.keyDirectory()).loadCredentials(lane);
-    var reader = new FinalStepReader(IntStream.of(1, firm));
+    var eventCount = new AtomicLong();
+    var reader =
+        new FinalStepReader(IntStream.of(1, firm)) {
+          @Override
+          public void onEvent(FeedEvent event) {
+            eventCount.incrementAndGet();
+            super.onEvent(event);
+          }
+        };
     try (var feed = FeedClient.create(credentials, venue.config.getFeedAddresses(), reader)) {
       feed.subscribe(1, FeedFilter.OWN_LANE);
       waitUntil(
@@ -72,6 +82,6 @@ final class LongStepTest {
             return false;
           });
     }
-    return reader.getRecordCount() - reader.getCompleteStep();
+    return eventCount.get();
   }
 }

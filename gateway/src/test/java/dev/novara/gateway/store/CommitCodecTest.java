@@ -32,7 +32,10 @@ final class CommitCodecTest {
           .filteredOn(CommitCodec::isFirstRecord)
           .containsExactly(records.getFirst());
       assertThat(records).filteredOn(CommitCodec::isLastRecord).containsExactly(records.getLast());
-      assertThat(codec.decodeCommit(records)).usingRecursiveComparison().isEqualTo(commit);
+      assertThat(codec.decodeCommit(records))
+          .usingRecursiveComparison()
+          .withEqualsForType(Arrays::equals, byte[].class)
+          .isEqualTo(commit);
     }
   }
 
