@@ -99,16 +99,18 @@ The FIX bug lay where two features met: the log became the session store, so a r
 
 | Run | Had | Result |
 |---|---|---|
-| The book beside the jar of 0.5.0 | 104M steps with rollbacks and snapshots; 88M of them with cache warming, and 24M with queries and snapshots that overlap further steps | Equal |
+| The book beside the jar of 0.5.0 | 104M steps with rollbacks and snapshots; 88M of them with cache warming, and 24M with queries and snapshots that overlap further steps | Equal, as were 16M more after the book's later changes |
 | Simulator, seeds 1,000,000 to 1,000,699 | 11,752 segments in zeroed files | Passed |
 | A Python client, written from the binary protocol's page alone | Two hosts and gateways; kills, pauses, a wiped disk and prunes; 140,000 final and 71 revoked results and events | Equal to the log |
 | `examples/binary/first_order.py`, 75 times in that run | The same faults | 74 correct results, and one clear error in a failover |
 | That client, with a key directory for each process | Three replacements of a running or paused replica, four key rotations, and two sequencer kills | Equal to the log; each old replica stopped by itself |
 | Six FIX firms that pick one of two gateways at each Logon, three runs | 25 faults: kills, stalls, partitions, old caches, revocations and a prune; 376 Logons | Reports equal to the log |
+| Those firms on `88960cc0`, and a drop copy from step 1 | Four deleted caches, stalls and a revocation; 99 Logons | Reports equal to the log, and the copy's 177 trades equal to its firm's fills |
 | `bench --via binary`, spinning | Two hosts; a paused and a killed sequencer, a killed gateway; 3.1M steps | History correct |
 | `bench`, the open, spinning | Two failovers, a rolled-back replica, a killed client | History correct |
 | `bench` on five real-time replicas that share two CPUs | 15.7M steps; a kill and two pauses | History correct, and no finality notice over 30 ms. The appliers got almost no CPU. |
 | Audit, `--upgrade-from` 0.5.0, `--fix`, seed 103 | The import of a store; 19,802 FIX requests | **Failed** its 90 s for recovery, at a load of 180: the gateway's start and the import took 30 s each. All checks of the data passed. |
+| Audit, `--restore --fix --remote`, seed 9 | Two restores and old disks; 37 faults; 50,493 FIX requests | **Failed** its checks of recovery and of two unfinished replays, and passed all others. The audit runs `key confirm` before any step, against the [manual](../docs/security.md#confirming-revocations-after-a-restore). A handover then ended that confirmation, so lane clients had no feed. The audit is not corrected yet. |
 | Audit, `--spin --fix`, seed 35 | 12 recorders on the replicas' CPUs | **No verdict**: my timeout ended its check. FIX firms could hardly log on for the first 60 s, because each FIX message now waits for a replica's applier. |
 
 ### The reproductions of earlier bugs
@@ -124,4 +126,4 @@ Earlier model testers had left 128 scripts that each show one bug on real proces
 | 1 | Opens a killed client's state of release 0.2.0 without a feed. The new lane format needs one for unanswered requests, and the error says so. |
 | 1 | Expects a ClOrdID after the loss of a gateway's store. The quantities were right, and that store no longer exists. |
 
-Not checked: separate machines, real power loss, drop copies on real processes, and a complete spinning audit of these redesigns.
+Not checked: separate machines, real power loss, and a drop copy during faults. No audit of FIX in the log passed whole in my runs.
