@@ -110,6 +110,8 @@ The FIX bug lay where two features met: the log became the session store, so a r
 | `bench`, the open, spinning | Two failovers, a rolled-back replica, a killed client | History correct |
 | `bench` on five real-time replicas that share two CPUs | 15.7M steps; a kill and two pauses | History correct, and no finality notice over 30 ms. The appliers got almost no CPU. |
 | Audit, `--upgrade-from` 0.5.0, `--fix`, seed 103 | The import of a store; 19,802 FIX requests | **Failed** its 90 s for recovery, at a load of 180: the gateway's start and the import took 30 s each. All checks of the data passed. |
+| The same command on `88960cc0`, at a load of about 80 | 14,186 FIX requests; 1.3M steps | Passed |
+| Audit, `--fix --remote`, seed 18, on `88960cc0` | Two hosts and gateways; 7,984 FIX requests | Passed |
 | Audit, `--restore --fix --remote`, seed 9 | Two restores and old disks; 37 faults; 50,493 FIX requests | **Failed** its checks of recovery and of two unfinished replays, and passed all others. The audit runs `key confirm` before any step, against the [manual](../docs/security.md#confirming-revocations-after-a-restore). A handover then ended that confirmation, so lane clients had no feed. The audit is not corrected yet. |
 | Audit, `--spin --fix`, seed 35 | 12 recorders on the replicas' CPUs | **No verdict**: my timeout ended its check. FIX firms could hardly log on for the first 60 s, because each FIX message now waits for a replica's applier. |
 
@@ -126,4 +128,4 @@ Earlier model testers had left 128 scripts that each show one bug on real proces
 | 1 | Opens a killed client's state of release 0.2.0 without a feed. The new lane format needs one for unanswered requests, and the error says so. |
 | 1 | Expects a ClOrdID after the loss of a gateway's store. The quantities were right, and that store no longer exists. |
 
-Not checked: separate machines, real power loss, and a drop copy during faults. No audit of FIX in the log passed whole in my runs.
+Not checked: separate machines, real power loss, and a drop copy during faults. No spinning or restoring audit of these redesigns has passed whole.
