@@ -91,3 +91,14 @@ In another such run, made-up limit orders that cross the spread lowered BUSY fro
 ## What is left
 
 The aim of 5% is about reached in the rig, whose price does not drift, and missed in whole runs. Rounds that trade are still slower than warm ones. About 1.5 points are host freezes.
+
+## Scratch rounds and lone requests
+
+With a scratch round after every dry run, 10-13% of the requests at 100,000/s were BUSY on Zen 3, against 1-3% in 0.5.0. In `scripts/compare-rounds` on Zen 5, removing the book's idle work changed nothing, and removing the scratch round
+gave 1.5% instead of 4.6%. So scratch rounds now start only after 16 dry runs without a step, which is about 100 µs. These are the shares of BUSY in one run. Neither the race nor Zen 3 was measured again.
+
+| Requests a second | 0.5.0 | After every dry run | After 16 idle dry runs |
+|---|---|---|---|
+| 10,000 | 1.0% | 5.3% | 2.6% |
+| 100,000 | 0.9% | 3.9% | 1.3% |
+| 1,000,000 | 2.7% | 3.9% | 3.8% |

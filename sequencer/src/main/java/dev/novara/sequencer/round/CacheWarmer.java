@@ -20,6 +20,12 @@ final class CacheWarmer {
   private static final int INTERVAL_NANOS = 6000;
   private static final int PRICE_RANGE = 64;
 
+  /**
+   * A lone request can expire behind a scratch round, and a recent step has left the same code
+   * cached. So scratch rounds start only after this many dry runs without a step.
+   */
+  private static final int MIN_IDLE_RUNS = 16;
+
   private final OrderBook book;
   private final IdleFlow flow;
   private final LaneSweeper sweeper;
@@ -30,6 +36,8 @@ final class CacheWarmer {
   private final long[] requests = new long[REQUEST_COUNT];
 
   private long nextNanos;
+  private long lastStep;
+  private int idleRunCount;
   private boolean isScratchRoundDue;
   private volatile @Nullable ScratchEngine scratchEngine;
 
@@ -44,7 +52,9 @@ final class CacheWarmer {
     scratchEngine = engine;
   }
 
-  /** Uses the time after an idle decision. One scratch round follows each dry run. */
+  /**
+   * Uses the time after an idle decision. In a long pause, a scratch round follows each dry run.
+   */
   void warmCaches(long nowNanos) {
     ScratchEngine engine = scratchEngine;
     if (isScratchRoundDue && engine != null) {
@@ -72,7 +82,9 @@ final class CacheWarmer {
       requests[index] = writeRequest(index * LaneLayout.SLOT_BYTES, nowNanos);
     }
     sweeper.warmLanes(requests);
-    isScratchRoundDue = true;
+    idleRunCount = book.getLastStep() == lastStep ? Math.min(idleRunCount + 1, MIN_IDLE_RUNS) : 0;
+    lastStep = book.getLastStep();
+    isScratchRoundDue = idleRunCount == MIN_IDLE_RUNS;
     return slots.address();
   }
 
