@@ -292,3 +292,8 @@ The faults overlap, and are drawn from these:
 | Machines | Power loss of one, of all replicas or of all seven; pauses; one-way and two-way partitions |
 | Sequencers, guards, replicas, clients | Kills and pauses; SIGTERM; a crash inside a callback; clients that return four epochs later |
 | Disks | Slow or full on any replica; wiped, rolled back or with a flipped bit on one |
+
+## The question for lane format 3 and network trading
+
+One machine cannot answer two questions, because its replicas share a disk and its hosts cannot fail silently. With each replica on its own two cores and disk, up to which rate do the 10 ms hold, also through
+a power loss of two replicas? And how soon does a remote firm trade again after the host of its gateway, or of the leader, is lost without closing a connection?
