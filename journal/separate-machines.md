@@ -293,7 +293,88 @@ The faults overlap, and are drawn from these:
 | Sequencers, guards, replicas, clients | Kills and pauses; SIGTERM; a crash inside a callback; clients that return four epochs later |
 | Disks | Slow or full on any replica; wiped, rolled back or with a flipped bit on one |
 
+## Figures of 3e91358
+
+These were the manual's figures until the runs of the next section.
+
+| What | Figure |
+|---|---|
+| Mean flush under load | 0.35-0.5 ms |
+| The third of five plain TCP echoes with a flush, 3.5 KB each millisecond | p50 1.6-2.2 ms; p99 3.5-5.5 ms in two runs, and 31-146 ms in five |
+| A standby replays the flow, alone on its host | 12-17M steps/s |
+| A replica that is far behind replays it | 6.6-15M steps/s on two machines, and 32M/s on a third |
+| A replica under peak load, per second of its applier's CPU time | 5.5-7.7M steps |
+
+The figures are of `3e91358`, unless a row names another commit.
+
+### Its failover
+
+The load is 1M/s offered, and the timeouts are the defaults.
+
+| Fault | Until | Time |
+|---|---|---|
+| The sequencer is killed | A client on the other host has an applied response | Median 16 ms; 12-24 ms in 8 kills |
+| The same | That response is final | Median 20 ms; 15-27 ms |
+| It is restarted at once, and only its host has clients (`9572dba`) | It has applied 100 requests | Median 2.9 s after the kill; 2.4-3.4 s |
+| Its host is cut off, and the other host has a client (`9572dba`) | That standby serves, from the last final step that it saw | 50-60 ms in 3 runs |
+
+A restarted sequencer applies 3-20% of that load in its first half second, and needs several seconds to reach its full rate.
+
+| Stage of a failover of 17 ms | Time |
+|---|---|
+| The guard sees the exit | 2.1 ms |
+| Its report reaches the standby through the replicas: one round trip | 4.8 ms |
+| Grants: one round trip and a flush | 3.6 ms |
+| Confirmations: one round trip | 2.0 ms |
+| Adoption, and the first rounds on cold caches | 3.9 ms |
+| The client sees the response | 1.1 ms |
+
+A standby without clients waits ten election timeouts for a silent sequencer, because these machines can stall for 150 ms. The lead
+[returns](../docs/protocol/replication.md#which-sequencer-leads) to the host whose clients send. If clients run on both hosts, raise `election_timeout_ms`.
+
+### Its finality
+
+The bounds are 5 µs and 10 ms, with a commit trace directory and `background_cpus = [0, 7]`. Each cell is the range of three runs, or of four at
+the peak. Every history was ok. The peak is all that the two generator threads of an 8-CPU host can offer.
+
+| Offered | Goodput | BUSY or refused | Late responses | Maximum | Finality p50 | p99 | Late notices | Maximum |
+|---|---|---|---|---|---|---|---|---|
+| 100,000/s, 2 s | 87,000-93,000/s | 6.7-13% | 101-928 | 102-242 µs | 2.9-4.0 ms | 7.1-13 ms | 0.07-2.1% | 11-18 ms |
+| 1M/s, 4 s | 0.89-0.90M/s | 10-11% | 4,985-23,840 | 161-191 µs | 3.0-3.5 ms | 7.3-8.5 ms | 0.16-0.31% | 14 ms |
+| 7.0-7.9M/s, 2 s | 3.0-4.4M/s | 42-60% | 8,452-64,151 | 89-122 µs | 3.3-3.8 ms | 8.0-10 ms | 0.2-1.1% | 12-24 ms |
+| 6.1M/s with `bound_us = 20`, one run | 5.4M/s | 9.6% | 1,907 | 76 µs | 4.3 ms | 11 ms | 1.3% | 18 ms |
+| 100,000/s, 5 s; 5 ms of delay on three replicas | 71,000-82,000/s | 10-24% | 466-5,161 | 78-343 µs | 7.8-8.3 ms | 13 ms | 7.0-13% | 17-19 ms |
+
+Those runs had the network's interrupts on the CPUs of the round thread and the guard. With the [layout](../docs/configuration.md) that `init` chooses,
+and the five replicas on one machine, four runs at 1M/s gave 0.82-0.98M/s, 1.7-12% BUSY or refused, 19-358 late responses and a maximum of 62 µs.
+
+BUSY by [cause](../docs/operations.md#too-many-busy-answers), as a share of the requests that the sequencer received:
+
+| Offered | `overload` | `finality` | `deadline` | `rollback` |
+|---|---|---|---|---|
+| 100,000/s and then 1M/s | 2.1-2.8% | 0-1.4% | 6.1-8.2% | 0.2-0.3% |
+| 7.0-7.9M/s | 24-35% | 0.2-1.0% | 15-24% | 0.5-0.8% |
+| 100,000/s with the delay | 2.9-9.9% | 1.6-13% | 8.7-18% | 0.6-1.1% |
+
+The round thread limits the peak. Give the encoder and replication threads CPUs of their own: beside three busy processes on their two CPUs,
+93-100% of the notices were late.
+
 ## The question for lane format 3 and network trading
 
 One machine cannot answer two questions, because its replicas share a disk and its hosts cannot fail silently. With each replica on its own two cores and disk, up to which rate do the 10 ms hold, also through
 a power loss of two replicas? And how soon does a remote firm trade again after the host of its gateway, or of the leader, is lost without closing a connection?
+
+Ten machines ran `7e9e5d26` for eight minutes. [The manual](../docs/separate-machines.md) has the figures.
+
+| Question | Answer |
+|---|---|
+| Up to which rate do the 10 ms hold? | At none on these hosts. Even at 100,000/s the median took 3.8-8.6 ms, and 1-36% of the notices were late. The two runs with 14% steal time on the leader's machine collapsed above 1M/s. In the two with 3-5%, the median stayed at 4-6 ms from 1M/s to the peak, and goodput rose to 4.0 and 4.7M/s. So two-core replicas were not the limit up to that rate. |
+| Through a power loss of two replicas? | The history was ok. The quorum then needs the slowest of three, and the median rose from 6.2 to 7.8 ms. |
+| A gateway's host is lost | 58-94 ms, within the aim of 100 ms |
+| The leader's host is lost | 59 and 85 ms for one host, and 143 and 162 ms for the other, whose successor's machine also stalled for 25-80 ms many times a second. The aim is missed in two of four. |
+
+What these runs cannot say: the cluster file was written by hand, and did not move the responders off the interrupts' CPUs, which [alone caused](cpu-exchange.md#interrupts) 4-19% BUSY before. No earlier release ran in turn.
+The runs with two generator threads had 4-29% refused requests and up to nine times the late responses of the best run with three, for which I have no cause. The leader's host lost power only under the audit's load of up to 0.2M/s,
+because lane clients, which alone reach the peak, end with their host.
+
+On these links the remote clients also changed gateways without a fault, hundreds of times under the audit's load, because a heartbeat's answer took over three finality bounds. That cost them 50-90 ms each time, and broke no promise.
