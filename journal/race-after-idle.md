@@ -83,6 +83,19 @@ against 0.15 and 0.5 µs for the others, and 11% of them lost. A taker follows a
 
 In another such run, made-up limit orders that cross the spread lowered BUSY from 15.2% to 13.1%. With a scratch book of 6 prices instead of 64, whose takers walk queues, it was 11.7%. The noise is about 1.5 points.
 
+## The size of a scratch round
+
+A request that arrives after a silence can still wait behind a scratch round. On a Zen 3 host, these variants ran before scratch rounds were limited to silences. The first column is from three runs of the rig, and the second from three whole runs each, of which the first had up to 7% steal time:
+
+| Scratch rounds | BUSY at 100,000/s | BUSY of the race |
+|---|---|---|
+| 1-12 requests | 4.6, 14.0, 5.6% | 62, 31, 27% |
+| 1-3 requests | 2.4, 5.1, 1.4% | 61, 24, 27% |
+| 1-4 requests, after every fourth dry run | 1.9, 4.0, 1.3% | 32, 22, 31% |
+| None | 1.3, 3.0, 1.2% | 47, 33, 32% |
+
+Long rounds gain nothing for the race there, and cost a lone request much. So a round now has 1-4 requests, after every dry run. That combination was not measured by itself, and may cost the race about two points on Zen 5.
+
 ## Wrong turns
 
 - Dry runs with large takers became long orders. That occupied the round thread, and two scenarios that wait for a long order took a dry run for it. A quantity of at most 8 gave the same BUSY share.

@@ -14,10 +14,11 @@ import org.agrona.concurrent.NanoClock;
  * journal/race-after-idle.md.
  */
 public final class ScratchEngine implements AutoCloseable {
-  /** No firm has two requests in one round. */
-  private static final int MAX_REQUEST_COUNT = 12;
+  /** A real request that arrives during a longer round would miss its deadline on a slow core. */
+  private static final int MAX_REQUEST_COUNT = 4;
 
-  private static final VenueSettings VENUE = new VenueSettings(4, MAX_REQUEST_COUNT, 256);
+  /** No firm has two requests in one round. */
+  private static final VenueSettings VENUE = new VenueSettings(4, 12, 256);
 
   /** So narrow that a price has a queue of several orders, as in a real book. */
   private static final int PRICE_RANGE = 6;
