@@ -32,6 +32,12 @@ public final class DisconnectState {
   /** Whether the Logon that waits asks for it, or null if none waits. */
   private @Nullable Boolean isRequested;
 
+  /**
+   * Whether an unconfirmed bind ends the registration for a Logon. That step cancels nothing, so
+   * the session's cancel stays due until the Logon is accepted.
+   */
+  private boolean isEndingRegistration;
+
   private boolean hasSession;
   private long boundTimeoutNanos = UNKNOWN;
 
@@ -47,7 +53,7 @@ public final class DisconnectState {
 
   /** Takes a final step that sets the firm's timeout. */
   public void trackRegistration(long timeoutNanos) {
-    if (!isSessionTimeout(timeoutNanos)) {
+    if (!isSessionTimeout(timeoutNanos) && !(isEndingRegistration && timeoutNanos == 0)) {
       obsoleteCancelFlag.setValue(1);
     }
     if (timeoutNanos == 0 && inheritedTimeoutNanos != UNKNOWN) {
@@ -101,11 +107,13 @@ public final class DisconnectState {
 
   public void startBinding() {
     boundTimeoutNanos = UNKNOWN;
+    isEndingRegistration |= Boolean.FALSE.equals(isRequested) && sessionFlag.getValue() != 0;
   }
 
   /** Records a final bind with {@code timeoutNanos}, after the steps through its fence. */
   public void confirmBinding(long timeoutNanos) {
     boundTimeoutNanos = timeoutNanos;
+    isEndingRegistration = false;
     if (inheritedTimeoutNanos == UNKNOWN) {
       inheritedTimeoutNanos = isSessionTimeout(timeoutNanos) ? 0 : timeoutNanos;
     }

@@ -83,6 +83,26 @@ final class CancelOnDisconnectTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSessionThatEndsBeforeTheEndOfItsRegistrationIsFinalCancelsTheOrders(boolean disconnects) {
+    enterFirstOrder();
+    simulation.runFor(10);
+    venue.isFinalityStalled = true;
+    firm.resetNumbers("");
+    simulation.runFor(disconnects ? 500 : 6000);
+    if (disconnects) {
+      firm.disconnect();
+      simulation.runFor(500);
+    }
+    assertThat(firm.isLoggedOn()).isFalse();
+
+    venue.isFinalityStalled = false;
+    simulation.runFor(1000);
+    assertThat(firm.isConnected()).isFalse();
+    assertThat(venue.countOrders(firm.number)).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", " 7001=Y"})
   void aLogonSoonAfterTheLossOfAGatewayCancelsTheEarlierOrdersOnly(String fields) {
     enterFirstOrder();
