@@ -141,7 +141,7 @@ class TradingDayTest {
     return trades
         .lines()
         .skip(1)
-        .map(row -> row.substring(0, row.lastIndexOf(',')).split(",", 3)[2])
+        .map(row -> row.replaceFirst(",[^,]+,,,,$", "").split(",", 3)[2])
         .toList();
   }
 

@@ -101,6 +101,7 @@ final class GatewayLossTest {
       venue.runCommand("resume");
       venue.runCommand("key", "confirm");
       waitUntil(() -> venue.readGatewayLog().contains("rebuilding the FIX cache"));
+      venue.cluster.waitUntilReady();
 
       client.logOn(" 141=Y").send("35=H 11=a 54=2");
       Message report = client.receive();
@@ -133,7 +134,8 @@ final class GatewayLossTest {
   }
 
   private static void buyQuantity(GatewayCluster venue, int quantity) {
-    venue.runCommand("order", "--side=buy", "--price=100", "--quantity=" + quantity);
+    venue.runCommand(
+        "order", "--side=buy", "--price=100", "--quantity=" + quantity, "--timeout-ms=60000");
   }
 
   private static void sendUntilAccepted(FixClient client, String fields) {
