@@ -124,3 +124,17 @@ compare-and-set 105, notification 100, queue 300, the book's commit 460, and the
 - The step queue seemed to take 500-880 ns in a whole cluster, and four ways of writing it changed nothing. Two timers sat in the dry run, and reported its times.
 - **Dry runs did not fix races.** They now have four requests, and run the code of the queue and the commit. `workloads/race.toml` still had 45% BUSY, against 38% for 0.5.0, in one `bench` run each.
   The generator is cold too: with 0.5.0 it saw half of its responses after more than 22 µs. The shares of the two sides were not separated.
+
+## Later results
+
+The shared core was [confirmed](cpu-exchange.md#between-sequencers) as the cause of the two levels. With the exchange between sequencers, [lazy links](lazy-links.md) and [fewer instructions](round-instructions.md), whole runs on Zen 3 gave these
+medians at 40M/s offered:
+
+| Commit | Workload | Pairs | Steal time | This code | 0.5.0 | Ratio |
+|---|---|---|---|---|---|---|
+| `4d7fb6ec` | `open` | 3 | Under 0.5% | 7.99M/s | 7.79M/s | 1.03 |
+| `4d7fb6ec` | `rising_load` | 3 | Under 0.1% | 9.47M/s | 7.97M/s | 1.19 |
+| `8dc280a8` | `open` | 5 | 0.8-6.7% | 7.32M/s | 5.54M/s | 1.32 |
+| `8dc280a8` | `rising_load` | 3 | Under 0.8% | 8.70M/s | 8.13M/s | 1.07 |
+
+The aim of 2 is missed, and so is 1.5. The spread between these rows is the hosts', so the gain is about 1.15, with an uncertainty as large as the gain.

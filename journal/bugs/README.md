@@ -370,6 +370,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [An order with an invalid TransactTime was accepted](out-of-range-transact-time.md)
 - [While another host led, an order that was pending at a restart got no answer](pending-order-unanswered-after-restart.md)
 - [A refused Logon ended another program's registration](refused-logon-ends-registration.md)
+- [An unconfirmed Logon dropped a session's cancel](unconfirmed-logon-drops-disconnect-cancel.md)
 - [A refused Logon reset the sequence numbers](refused-logon-resets-numbers.md)
 - [An old copy was taken for a store whose lane returns, and a fill was never reported](released-lane-hides-old-copy.md)
 - [A request that is resent after `firm reset-ids` is applied again (open)](resend-after-id-reset.md)
