@@ -5,6 +5,7 @@ import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.gateway.log.FinalLog;
 import dev.novara.gateway.orders.Instrument;
 import dev.novara.gateway.session.HeartbeatTimer;
+import dev.novara.gateway.session.MessageFields;
 import dev.novara.gateway.session.Tags;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
@@ -88,8 +89,7 @@ public final class DropCopySession implements AutoCloseable {
   public void receiveMessage(Message message) {
     timer.recordReceipt();
     connection.countProcessedInput();
-    String type = message.getHeader().getOptionalString(MsgType.FIELD).orElse("");
-    switch (type) {
+    switch (MessageFields.getType(message)) {
       case MsgType.HEARTBEAT,
           MsgType.SEQUENCE_RESET,
           MsgType.REJECT,
@@ -136,7 +136,7 @@ public final class DropCopySession implements AutoCloseable {
     long requestedStep = parseNumber(request, Tags.FIRST_STEP, 0);
     if (finalStepQuery.isCompletedExceptionally()) {
       logOut("the replicas do not answer");
-    } else if (!request.getOptionalString(ResetSeqNumFlag.FIELD).orElse("").equals("Y")) {
+    } else if (!MessageFields.isSet(request, ResetSeqNumFlag.FIELD)) {
       logOut("the Logon of a drop copy must have ResetSeqNumFlag(141)=Y");
     } else if (intervalSeconds < 1 || intervalSeconds > HeartbeatTimer.MAX_INTERVAL_SECONDS) {
       logOut("HeartBtInt(108) must be from 1 to " + HeartbeatTimer.MAX_INTERVAL_SECONDS);

@@ -21,6 +21,7 @@ import dev.novara.gateway.orders.ResultHandler;
 import dev.novara.gateway.orders.TickSizes;
 import dev.novara.gateway.orders.UpgradedOrders;
 import dev.novara.gateway.session.FixSession;
+import dev.novara.gateway.session.SessionListener;
 import dev.novara.gateway.session.SessionStore;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
@@ -35,7 +36,7 @@ import quickfix.Message;
 import quickfix.field.ClOrdID;
 
 /** Joins one firm's session, orders and notices. Its session thread alone uses it. */
-public final class Firm implements FixSession.Listener {
+public final class Firm implements SessionListener {
   public final FixSession session;
   public final SessionStore sessionStore;
   public final OrderTable orders;

@@ -186,12 +186,8 @@ final class FirmClock {
 
   /** A resend or a SequenceReset is newer than the messages that waited behind the gap. */
   private static boolean isOutOfOrder(Message message) {
-    return message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y")
-        || message
-            .getHeader()
-            .getOptionalString(MsgType.FIELD)
-            .orElse("")
-            .equals(MsgType.SEQUENCE_RESET);
+    return MessageFields.isSet(message.getHeader(), PossDupFlag.FIELD)
+        || MessageFields.getType(message).equals(MsgType.SEQUENCE_RESET);
   }
 
   /** After a step back to the true time, {@code message} is no older than the previous one. */

@@ -1,49 +1,37 @@
 package dev.novara.gateway.session;
 
-import dev.novara.gateway.orders.Command;
-import dev.novara.gateway.orders.CommandParser;
+import static dev.novara.gateway.session.MessageFields.checkUserDefinedTags;
+import static dev.novara.gateway.session.MessageFields.getType;
+import static dev.novara.gateway.session.MessageFields.isSet;
+import static dev.novara.gateway.session.MessageFields.parseNumber;
+
 import dev.novara.gateway.orders.Instrument;
-import dev.novara.gateway.orders.MassStatusRequest;
-import dev.novara.gateway.orders.RequestOrigin;
-import dev.novara.gateway.session.TestRequests.TestRequest;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
-import quickfix.ConfigError;
-import quickfix.DefaultMessageFactory;
-import quickfix.DefaultSessionFactory;
-import quickfix.FieldException;
-import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.FixVersions;
 import quickfix.IncorrectTagValue;
 import quickfix.Message;
-import quickfix.MessageFactory;
 import quickfix.Session;
-import quickfix.SessionFactory;
 import quickfix.SessionID;
-import quickfix.SessionSettings;
 import quickfix.UnsupportedMessageType;
-import quickfix.field.*;
+import quickfix.field.BeginSeqNo;
 import quickfix.field.BeginString;
-import quickfix.field.ClOrdID;
+import quickfix.field.EndSeqNo;
+import quickfix.field.GapFillFlag;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
-import quickfix.field.PossDupFlag;
-import quickfix.field.PossResend;
+import quickfix.field.NewSeqNo;
 import quickfix.field.RefMsgType;
-import quickfix.field.SessionRejectReason;
 
 /**
  * One firm's QuickFIX/J session, driven by the session thread alone. It bounds the work, the memory
@@ -54,121 +42,33 @@ public final class FixSession {
   /** After this many requests whose answers wait in the store, the firm's input waits too. */
   public static final int MAX_UNREAD_REQUEST_COUNT = 50_000;
 
-  /** With this many sent reports that the firm has not confirmed, further ones wait. */
-  static final int MAX_UNCONFIRMED_REPORT_COUNT = 1_000_000;
-
-  /** How long a Logout waits for the confirmation of the last reports. */
-  static final long LOGOUT_CONFIRMATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  static final long LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   /** How long after its Logon a session's requests wait for the last one's cancel on disconnect. */
-  static final long EARLIER_CANCEL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long EARLIER_CANCEL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** How long an order waits for the measurement of a step of the firm's clock. */
-  static final long CLOCK_MEASUREMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private static final MessageFactory MESSAGE_FACTORY = new DefaultMessageFactory();
-  private static final Set<String> REQUEST_TYPES =
-      Set.of(
-          MsgType.ORDER_SINGLE,
-          MsgType.ORDER_CANCEL_REQUEST,
-          MsgType.ORDER_CANCEL_REPLACE_REQUEST,
-          MsgType.ORDER_MASS_CANCEL_REQUEST);
   private static final int MESSAGES_PER_COMMIT = 64;
 
   private static final int MAX_SEQUENCE_NUMBER = 2_000_000_000;
 
-  /** How long a Logout that follows a gap waits for the missing messages. */
-  private static final long LOGOUT_GAP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** Receives what the firm does, after QuickFIX/J has returned. */
-  public interface Listener {
-    /** {@code logon} has arrived, and waits until {@link #isLogonReady}. */
-    void prepareLogon(Logon logon);
-
-    boolean isLogonReady();
-
-    /** Returns why the waiting Logon must be refused once it has timed out, or null to wait on. */
-    @Nullable String findLogonRefusal();
-
-    /** Returns whether orders would get {@code busy}, because of an earlier session's end. */
-    boolean isCancelingEarlierOrders();
-
-    /** The waiting Logon was refused, or its connection has ended. */
-    void onLogonDropped();
-
-    void onLogon(Logon logon);
-
-    void onSequenceReset();
-
-    /** Until the next reset, a resend can be a new request that reuses an earlier ClOrdID. */
-    void onIdReusePossible();
-
-    /**
-     * Executes or answers {@code command}.
-     *
-     * @param age the time since the firm first sent {@code command}
-     */
-    void onCommand(Command command, Duration age, RequestOrigin origin);
-
-    void onMassStatusRequest(MassStatusRequest request);
-
-    /** A request with {@code clOrdId} got a session-level Reject. */
-    void onInvalidRequest(String clOrdId);
-
-    void onLogout();
-  }
-
-  private final Instrument instrument;
-  private final Listener listener;
+  private final SessionListener listener;
   private final SessionStore store;
   private final SessionLog log;
+  private final SessionEngine engine;
   private final Session session;
-  private final GapBuffer gapBuffer;
-  private final Resender resender;
   private final NanoClock clock;
   private final FirmClock firmClock;
   private final HeartbeatTimer timer;
-  private final TestRequests testRequests = new TestRequests();
+  private final SequenceRecovery recovery;
+  private final LogonHandler logons;
+  private final ConfirmationTracker confirmations;
+  private final RequestReceiver requests;
   private final Queue<Message> input = new ArrayDeque<>();
-  private final Queue<Runnable> callbacks = new ArrayDeque<>();
   private @Nullable Connection connection;
   private @Nullable String endOfInputReason;
-
-  /** The firm's Logon, until the listener is ready for it. Later messages wait behind it. */
-  private @Nullable Logon heldLogon;
-
-  private long logonNanos;
-
-  /** The firm's Logout, until the resends in both directions have ended. */
-  private @Nullable Message heldLogout;
-
-  private long logoutDeadlineNanos;
-
-  /** Whether the TestRequest that precedes the Logout was sent. No report follows it. */
-  private boolean isConfirmingLogout;
-
-  /** The index that followed the sent reports at the last TestRequest. */
-  private long testedEndIndex;
-
-  /**
-   * The NextExpectedMsgSeqNum of the next Logon reply, or 0 if the firm does not use that field.
-   */
-  private int logonExpectedNumber;
-
-  /** The TestRequest for which orders wait, until the next answer to one is processed. */
-  private @Nullable TestRequest clockRequest;
-
   private int unreadRequestCount;
 
   // How many more received messages, and stored ones to send, the current transaction may take.
   private int receiveBudget = MESSAGES_PER_COMMIT;
   private int sendBudget = MESSAGES_PER_COMMIT;
-
-  private interface SessionCall {
-    void run() throws Exception;
-  }
 
   public FixSession(
       SessionStore store,
@@ -176,32 +76,22 @@ public final class FixSession {
       Instrument instrument,
       NanoClock clock,
       EpochMicroClock utcClock,
-      Listener listener) {
+      SessionListener listener) {
     this.clock = clock;
     firmClock = new FirmClock(clock, utcClock, store);
     timer = new HeartbeatTimer(clock);
     this.store = store;
-    this.instrument = instrument;
     this.listener = listener;
     var sessionId =
         new SessionID(
             FixVersions.BEGINSTRING_FIX44, Logon.VENUE_COMP_ID, Logon.FIRM_COMP_ID_PREFIX + firm);
     log = new SessionLog(sessionId.getTargetCompID());
-    gapBuffer = new GapBuffer(store, clock);
-    resender = new Resender(store, sessionId);
-    var settings = new SessionSettings();
-    settings.setString(
-        SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
-    settings.setString(Session.SETTING_DATA_DICTIONARY, Dictionaries.getStandardUrl());
-    settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
-    settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
-    try {
-      session =
-          new DefaultSessionFactory(new Callbacks(), _ -> store, _ -> log, MESSAGE_FACTORY)
-              .create(sessionId, settings);
-    } catch (ConfigError error) {
-      throw new IllegalStateException(error);
-    }
+    engine = new SessionEngine(sessionId, store, log, new Callbacks(), this::dropLogon);
+    session = engine.session;
+    recovery = new SequenceRecovery(engine, store, clock);
+    logons = new LogonHandler(engine, store, recovery, firmClock, timer, listener, clock);
+    confirmations = new ConfirmationTracker(engine, store, recovery, firmClock, timer, clock);
+    requests = new RequestReceiver(engine, recovery.gapBuffer, firmClock, instrument, listener);
   }
 
   public void connect(Connection newConnection, Logon logon) {
@@ -221,7 +111,7 @@ public final class FixSession {
     clearRecoveryState();
     log.resetErrorCount();
     session.setResponder(newConnection);
-    holdLogon(logon);
+    logons.holdLogon(logon);
   }
 
   public void addInput(Connection source, Message message) {
@@ -259,8 +149,9 @@ public final class FixSession {
     for (;
         count < maxCount && receiveBudget > 0 && session.hasResponder();
         receiveBudget--, count++) {
-      if (heldLogon != null) {
-        if (!tryReleaseLogon(heldLogon, source)) {
+      if (logons.isHoldingLogon()) {
+        boolean isAbandoned = source.isAborted() || (endOfInputReason != null && input.isEmpty());
+        if (!logons.tryReleaseLogon(isAbandoned, this::clearRecoveryState)) {
           break;
         }
         continue;
@@ -269,13 +160,13 @@ public final class FixSession {
       if (message == null) {
         if (endOfInputReason != null || (source.isAborted() && !input.isEmpty())) {
           String reason = endOfInputReason == null ? "the connection failed" : endOfInputReason;
-          callSession(() -> session.disconnect(reason, true));
+          engine.callSession(() -> session.disconnect(reason, true));
         }
         break;
       }
-      callSession(() -> receiveMessage(message));
+      engine.callSession(() -> receiveMessage(message));
       continueResend();
-      releaseLogout();
+      confirmations.releaseLogout();
     }
     return count;
   }
@@ -283,7 +174,7 @@ public final class FixSession {
   /** Returns whether a report would now be sent, and not queued. */
   public boolean canSendAtOnce() {
     return canSend()
-        && !resender.isActive()
+        && !recovery.isResending()
         && !store.hasUnsentReports()
         && !store.isMarkingPossibleResends();
   }
@@ -307,29 +198,31 @@ public final class FixSession {
         session.send(report);
       }
     }
-    releaseLogout();
+    confirmations.releaseLogout();
     return sendBudget == 0 || receiveBudget == 0;
   }
 
   /** Sends heartbeats and the requests that are due, and disconnects a silent firm. */
   public void checkTimers() {
-    callSession(
+    engine.callSession(
         () -> {
           session.next();
           if (session.sentLogout() && timer.isLogoutTimedOut()) {
             throw new IOException("the firm did not confirm the Logout");
           }
-          if (!session.isLoggedOn() || heldLogon != null) {
+          if (!session.isLoggedOn() || logons.isHoldingLogon()) {
             return;
           }
           if (timer.isTimedOut()) {
             throw new IOException("Timed out waiting for heartbeat");
           }
-          if (input.isEmpty() && gapBuffer.claimRepeatedResendRequest()) {
-            sendResendRequest();
+          if (input.isEmpty()) {
+            recovery.repeatResendRequest();
           }
-          if (firmClock.claimMeasurement() || timer.isTestRequestDue() || isConfirmationDue()) {
-            sendTestRequest();
+          if (firmClock.claimMeasurement()
+              || timer.isTestRequestDue()
+              || confirmations.isConfirmationDue()) {
+            confirmations.sendTestRequest();
           } else if (timer.isHeartbeatDue()) {
             session.generateHeartbeat();
           }
@@ -339,7 +232,7 @@ public final class FixSession {
   /** Sends a Logout if the firm is logged on, and refuses further logons. */
   public void logOut(String reason) {
     if (session.isLoggedOn() && store.getUnconfirmedCount() > 0) {
-      sendTestRequest();
+      confirmations.sendTestRequest();
     }
     session.logout(reason);
     checkTimers();
@@ -350,30 +243,13 @@ public final class FixSession {
     CloseHelper.close(session);
   }
 
-  private boolean isConfirmationDue() {
-    return store.getUnconfirmedCount() > 0
-        && !resender.isActive()
-        && (timer.isConfirmationDue()
-            || store.getSentEndIndex() - testedEndIndex >= MAX_UNCONFIRMED_REPORT_COUNT / 2);
-  }
-
-  /** A firm may answer it while it still awaits a resend, so it then confirms no report. */
-  private TestRequest sendTestRequest() {
-    timer.recordTestRequest();
-    testedEndIndex = store.getSentEndIndex();
-    TestRequest request =
-        testRequests.addRequest(
-            clock.nanoTime(), resender.isActive() ? Long.MIN_VALUE : testedEndIndex);
-    session.generateTestRequest(request.id());
-    return request;
-  }
-
   private @Nullable Message removeNextMessage(Connection source) {
-    Message message = gapBuffer.removeNextMessage();
+    Message message = recovery.gapBuffer.removeNextMessage();
     if (message != null
         || input.isEmpty()
         || (input.element().isApp()
-            && (mustRequestsWait() || awaitsClockMeasurement(input.element())))) {
+            && (mustRequestsWait()
+                || confirmations.awaitsClockMeasurement(input, endOfInputReason != null)))) {
       return message;
     }
     source.countProcessedInput();
@@ -383,33 +259,7 @@ public final class FixSession {
   private boolean mustRequestsWait() {
     return unreadRequestCount >= MAX_UNREAD_REQUEST_COUNT
         || (listener.isCancelingEarlierOrders()
-            && clock.nanoTime() - logonNanos < EARLIER_CANCEL_TIMEOUT_NANOS);
-  }
-
-  /** The answer to the TestRequest is queued behind {@code request}, and is read ahead of it. */
-  private boolean awaitsClockMeasurement(Message request) {
-    try {
-      String type = request.getHeader().getString(MsgType.FIELD);
-      if (!(type.equals(MsgType.ORDER_SINGLE) || type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST))
-          || parseNumber(request.getHeader(), MsgSeqNum.FIELD) != store.getNextTargetMsgSeqNum()
-          || !firmClock.needsMeasurement(request)) {
-        return false;
-      }
-      TestRequest measurement = clockRequest == null ? sendTestRequest() : clockRequest;
-      clockRequest = measurement;
-      for (Message later : input) {
-        if (later.getHeader().getString(MsgType.FIELD).equals(MsgType.HEARTBEAT)
-            && later.getOptionalString(TestReqID.FIELD).orElse("").equals(measurement.id())) {
-          firmClock.measureOffset(later, measurement.sendNanos());
-          return false;
-        }
-      }
-      return endOfInputReason == null
-          && clock.nanoTime() - measurement.sendNanos() < CLOCK_MEASUREMENT_TIMEOUT_NANOS;
-    } catch (FieldNotFound | FieldException _) {
-      // QuickFIX/J rejects that message in its turn.
-      return false;
-    }
+            && logons.getLogonAgeNanos() < EARLIER_CANCEL_TIMEOUT_NANOS);
   }
 
   private void receiveMessage(Message message) throws Exception {
@@ -422,7 +272,7 @@ public final class FixSession {
     int beginNumber =
         type.equals(MsgType.RESEND_REQUEST) ? parseNumber(message, BeginSeqNo.FIELD) : -1;
     if (beginNumber >= 0 && number >= expectedNumber) {
-      checkRetention(Math.max(1, beginNumber));
+      recovery.checkRetention(Math.max(1, beginNumber));
     }
     if (!message.getHeader().getString(BeginString.FIELD).equals(FixVersions.BEGINSTRING_FIX44)) {
       session.next(message);
@@ -433,185 +283,27 @@ public final class FixSession {
       if (logon.isDropCopy()) {
         throw new IOException("a drop copy needs a connection of its own");
       }
-      holdLogon(logon);
+      logons.holdLogon(logon);
     } else if (type.equals(MsgType.LOGOUT) && number >= expectedNumber && !session.sentLogout()) {
-      heldLogout = message;
-      logoutDeadlineNanos = clock.nanoTime() + LOGOUT_GAP_TIMEOUT_NANOS;
-      skipMessage(number);
+      confirmations.holdLogout(message);
+      recovery.skipMessage(number);
     } else if (number <= expectedNumber
         || type.equals(MsgType.LOGOUT)
         || (type.equals(MsgType.SEQUENCE_RESET) && !isSet(message, GapFillFlag.FIELD))) {
       session.next(message);
-      if (number == expectedNumber && callbacks.isEmpty()) {
-        reportInvalidRequest(type, message);
+      if (number == expectedNumber && !engine.hasCallbacks()) {
+        requests.reportInvalidRequest(message);
       }
     } else if (type.equals(MsgType.RESEND_REQUEST) && tryStartResend(message)) {
       // It is served at once, or each side could wait for the other.
       continueResend();
-      skipMessage(number);
+      recovery.skipMessage(number);
     } else {
-      gapBuffer.addMessage(number, message);
-      requestResend(number);
+      recovery.addEarlyMessage(number, message);
     }
     if (Math.max(store.getNextSenderMsgSeqNum(), store.getNextTargetMsgSeqNum())
         > MAX_SEQUENCE_NUMBER) {
-      refuseSession("the sequence numbers are exhausted, and must be reset");
-    }
-  }
-
-  private void reportInvalidRequest(String type, Message message) {
-    if (REQUEST_TYPES.contains(type) && !isSet(message.getHeader(), PossResend.FIELD)) {
-      message
-          .getOptionalString(ClOrdID.FIELD)
-          .ifPresent(clOrdId -> callbacks.add(() -> listener.onInvalidRequest(clOrdId)));
-    }
-  }
-
-  private void holdLogon(Logon logon) {
-    heldLogon = logon;
-    logonNanos = clock.nanoTime();
-    listener.prepareLogon(logon);
-  }
-
-  /** Returns false while {@code logon} waits. One that the firm has abandoned changes nothing. */
-  private boolean tryReleaseLogon(Logon logon, Connection source) {
-    boolean isAbandoned = source.isAborted() || (endOfInputReason != null && input.isEmpty());
-    boolean isTimedOut = clock.nanoTime() - logonNanos >= LOGON_TIMEOUT_NANOS;
-    String refusal = isTimedOut ? listener.findLogonRefusal() : null;
-    // An invalid Logon does not wait, and so changes no registration.
-    if (!isAbandoned
-        && refusal == null
-        && !hasInvalidNumbers(logon.message())
-        && !listener.isLogonReady()) {
-      return false;
-    }
-    callSession(
-        () -> {
-          if (isAbandoned) {
-            throw new IOException("the connection ended before the reply to its Logon");
-          }
-          if (refusal != null) {
-            refuseSession(refusal);
-          }
-          receiveLogon(logon.message());
-          if (!session.isLoggedOn()) {
-            throw new IOException("the Logon was not accepted");
-          }
-        });
-    dropLogon();
-    return true;
-  }
-
-  private void dropLogon() {
-    if (heldLogon != null) {
-      heldLogon = null;
-      listener.onLogonDropped();
-    }
-  }
-
-  /** Returns whether {@link #receiveLogon} would now refuse {@code logon} for its numbers. */
-  private boolean hasInvalidNumbers(Message logon) {
-    return findLogonError(logon) != null
-        || (!isSet(logon, ResetSeqNumFlag.FIELD)
-            && !isSet(logon.getHeader(), PossDupFlag.FIELD)
-            && parseNumber(logon.getHeader(), MsgSeqNum.FIELD) < store.getNextTargetMsgSeqNum());
-  }
-
-  private @Nullable String findLogonError(Message logon) {
-    boolean isReset = isSet(logon, ResetSeqNumFlag.FIELD);
-    int replyNumber = isReset ? 1 : store.getNextSenderMsgSeqNum();
-    int heartbeatSeconds = parseNumber(logon, HeartBtInt.FIELD);
-    if (heartbeatSeconds < 1 || heartbeatSeconds > HeartbeatTimer.MAX_INTERVAL_SECONDS) {
-      return "HeartBtInt(108) must be from 1 to " + HeartbeatTimer.MAX_INTERVAL_SECONDS;
-    } else if (isReset && parseNumber(logon.getHeader(), MsgSeqNum.FIELD) != 1) {
-      return "a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1";
-    } else if (!isReset && store.isResetRequired()) {
-      return "the venue's log was restored: log on with ResetSeqNumFlag(141)=Y";
-    } else if (parseNumber(logon, NextExpectedMsgSeqNum.FIELD) > replyNumber) {
-      return "NextExpectedMsgSeqNum(789) must be at most " + replyNumber;
-    } else if (isSet(logon, TestMessageIndicator.FIELD)) {
-      return "TestMessageIndicator(464)=Y is not supported: the venue executes every order";
-    }
-    return null;
-  }
-
-  private void receiveLogon(Message logon) throws Exception {
-    int number = parseNumber(logon.getHeader(), MsgSeqNum.FIELD);
-    boolean isReset = isSet(logon, ResetSeqNumFlag.FIELD);
-    int expectedNumber = isReset ? 1 : store.getNextTargetMsgSeqNum();
-    int replyNumber = isReset ? 1 : store.getNextSenderMsgSeqNum();
-    int firmExpectedNumber = parseNumber(logon, NextExpectedMsgSeqNum.FIELD);
-    String error = findLogonError(logon);
-    if (error != null) {
-      refuseSession(error);
-    } else if (!isReset && firmExpectedNumber > 0) {
-      checkRetention(firmExpectedNumber);
-    }
-    timer.start(parseNumber(logon, HeartBtInt.FIELD));
-    if (isReset) {
-      clearRecoveryState();
-    }
-    boolean followsGap = number > expectedNumber;
-    logonExpectedNumber = firmExpectedNumber < 0 ? 0 : expectedNumber + (followsGap ? 0 : 1);
-    if (followsGap) {
-      // QuickFIX/J must see no gap.
-      logon.getHeader().setInt(MsgSeqNum.FIELD, expectedNumber);
-    }
-    int storedNumber = store.getNextTargetMsgSeqNum();
-    store.setNextTargetMsgSeqNum(expectedNumber);
-    try {
-      session.next(logon);
-    } finally {
-      if (number != expectedNumber || (isReset && heldLogon != null)) {
-        // QuickFIX/J has counted it, also if it is invalid and its number is too low.
-        store.setNextTargetMsgSeqNum(storedNumber);
-      }
-    }
-    if (isReset && heldLogon != null) {
-      throw new IOException("the Logon with ResetSeqNumFlag(141)=Y was not accepted");
-    }
-    if (followsGap) {
-      gapBuffer.addMessage(number, null);
-      if (firmExpectedNumber < 0 && session.isLoggedOn()) {
-        requestResend(number);
-      }
-    }
-    if (firmExpectedNumber > 0 && firmExpectedNumber < replyNumber) {
-      resender.addRange(firmExpectedNumber, replyNumber);
-    } else if (firmExpectedNumber == replyNumber && session.isLoggedOn()) {
-      store.confirmReports(store.getSentEndIndex());
-    }
-  }
-
-  /** Counts the message {@code number}, which has been acted on, now or after its gap. */
-  private void skipMessage(int number) {
-    if (number == store.getNextTargetMsgSeqNum()) {
-      store.incrNextTargetMsgSeqNum();
-    } else {
-      gapBuffer.addMessage(number, null);
-      requestResend(number);
-    }
-  }
-
-  private void requestResend(int receivedNumber) {
-    if (gapBuffer.claimResendRequest(receivedNumber)) {
-      sendResendRequest();
-    }
-  }
-
-  private void sendResendRequest() {
-    Message request = MESSAGE_FACTORY.create(FixVersions.BEGINSTRING_FIX44, MsgType.RESEND_REQUEST);
-    request.setInt(BeginSeqNo.FIELD, store.getNextTargetMsgSeqNum());
-    request.setInt(EndSeqNo.FIELD, 0);
-    session.send(request);
-  }
-
-  /** A gap fill would say that the messages from {@code number} on were administrative. */
-  private void checkRetention(int number) throws IOException {
-    if (number < store.getFirstRetainedNumber()) {
-      refuseSession(
-          "the messages before MsgSeqNum(34) %d are no longer stored: a Logon with ResetSeqNumFlag(141)=Y gets the unconfirmed reports"
-              .formatted(store.getFirstRetainedNumber()));
+      engine.refuseSession("the sequence numbers are exhausted, and must be reset");
     }
   }
 
@@ -622,80 +314,24 @@ public final class FixSession {
     if (beginNumber < 0 || endNumber < 0) {
       return false;
     }
-
-    testRequests.clear();
-    isConfirmingLogout = false;
-    resender.addRange(beginNumber, endNumber);
+    confirmations.discardTestRequests();
+    recovery.startResend(beginNumber, endNumber);
     return true;
   }
 
-  /** A resend also continues after the gateway's Logout, which the firm may confirm only then. */
   private void continueResend() {
-    if (connection != null
-        && resender.isActive()
-        && session.isLoggedOn()
-        && !connection.isCongested()) {
-      sendBudget -= resender.sendMessages(connection, sendBudget);
+    if (connection != null) {
+      sendBudget -= recovery.continueResend(connection, sendBudget);
     }
   }
 
-  /** Confirms the firm's Logout after the resends, and after the firm has confirmed its reports. */
-  private void releaseLogout() {
-    Message logout = heldLogout;
-    if (logout == null || connection == null || !session.isLoggedOn() || resender.isActive()) {
-      return;
-    }
-    boolean hasGap =
-        store.getNextTargetMsgSeqNum() <= parseNumber(logout.getHeader(), MsgSeqNum.FIELD);
-    boolean isUnconfirmed = store.getUnconfirmedCount() > 0;
-    if ((hasGap || (isConfirmingLogout && isUnconfirmed))
-        && clock.nanoTime() - logoutDeadlineNanos < 0) {
-      return;
-    }
-    if (isUnconfirmed && !hasGap && !isConfirmingLogout) {
-      isConfirmingLogout = true;
-      logoutDeadlineNanos = clock.nanoTime() + LOGOUT_CONFIRMATION_TIMEOUT_NANOS;
-      sendTestRequest();
-      return;
-    }
-    heldLogout = null;
-    callSession(() -> session.next(logout));
-  }
-
-  /** Sends a Logout with {@code reason}, and ends the connection by an exception. */
-  private void refuseSession(String reason) throws IOException {
-    Message logout = MESSAGE_FACTORY.create(FixVersions.BEGINSTRING_FIX44, MsgType.LOGOUT);
-    logout.setString(Text.FIELD, reason);
-    session.send(logout);
-    throw new IOException(reason);
+  private void dropLogon() {
+    logons.dropLogon();
   }
 
   private void clearRecoveryState() {
-    gapBuffer.clear();
-    resender.clear();
-    testRequests.clear();
-    clockRequest = null;
-    heldLogout = null;
-    isConfirmingLogout = false;
-  }
-
-  /** An exception of {@code call} ends only this connection. One of a callback ends the process. */
-  private void callSession(SessionCall call) {
-    try {
-      call.run();
-    } catch (Exception exception) {
-      try {
-        session.disconnect(String.valueOf(exception.getMessage()), true);
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      }
-    }
-    if (!session.hasResponder()) {
-      callbacks.add(this::dropLogon);
-    }
-    for (Runnable callback = callbacks.poll(); callback != null; callback = callbacks.poll()) {
-      callback.run();
-    }
+    recovery.clear();
+    confirmations.clear();
   }
 
   private boolean isCurrent(Connection source) {
@@ -706,33 +342,9 @@ public final class FixSession {
     return connection != null
         && session.isLoggedOn()
         && !session.sentLogout()
-        && heldLogon == null
-        && !isConfirmingLogout
+        && !logons.isHoldingLogon()
         && !connection.isCongested()
-        && store.getUnconfirmedCount() < MAX_UNCONFIRMED_REPORT_COUNT;
-  }
-
-  /** Returns the value of {@code tag}, or a negative number if it is missing or invalid. */
-  private static int parseNumber(FieldMap fields, int tag) {
-    try {
-      return Integer.parseInt(fields.getOptionalString(tag).orElse("-1"));
-    } catch (NumberFormatException _) {
-      return -1;
-    }
-  }
-
-  /** An unknown tag may be an instruction, so it gets a Reject, as FIX 4.4 test case 14a says. */
-  private static void checkUserDefinedTags(Message message) {
-    for (var fields = message.iterator(); fields.hasNext(); ) {
-      int tag = fields.next().getTag();
-      if (tag >= Tags.FIRST_USER_DEFINED && tag != Tags.SELF_TRADE_PREVENTION) {
-        throw new FieldException(SessionRejectReason.INVALID_TAG_NUMBER, tag);
-      }
-    }
-  }
-
-  private static boolean isSet(FieldMap fields, int flagTag) {
-    return fields.getOptionalString(flagTag).orElse("").equals("Y");
+        && confirmations.permitsReport();
   }
 
   private final class Callbacks extends ApplicationAdapter {
@@ -741,50 +353,25 @@ public final class FixSession {
         throws FieldNotFound, UnsupportedMessageType, IncorrectTagValue {
       checkUserDefinedTags(message);
       firmClock.observeMessage(message);
-      if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
+      if (getType(message).equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
         // An engine that rejects the answer too would never stop.
         log.onErrorEvent(
             "the firm rejected a message of type " + message.getString(RefMsgType.FIELD));
         return;
       }
       unreadRequestCount += store.hasUnsentReports() ? 1 : 0;
-      if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.ORDER_MASS_STATUS_REQUEST)) {
-        MassStatusRequest request = MassStatusRequest.parse(message, instrument);
-        callbacks.add(() -> listener.onMassStatusRequest(request));
-        return;
-      }
-      Duration age = firmClock.getAge(message);
-      boolean precedesReset =
-          firmClock.precedesReset(message, gapBuffer.isExpectedMessageMissing());
-      boolean isAmbiguous = !precedesReset && firmClock.mayPrecedeReset(message);
-      if (isAmbiguous) {
-        callbacks.add(listener::onIdReusePossible);
-      }
-      firmClock.recordRequest(message);
-      boolean isPossibleResend =
-          precedesReset || isAmbiguous || isSet(message.getHeader(), PossResend.FIELD);
-      Command command =
-          CommandParser.parse(message, instrument, isPossibleResend, FirmClock.isStale(age));
-      RequestOrigin origin =
-          precedesReset ? RequestOrigin.SENT_BEFORE_RESET : firmClock.findOrigin(message);
-      callbacks.add(() -> listener.onCommand(command, age, origin));
+      requests.receiveRequest(message);
     }
 
     @Override
     public void fromAdmin(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue {
-      String type = message.getHeader().getString(MsgType.FIELD);
+      String type = getType(message);
       if (!type.equals(MsgType.LOGON)) {
         checkUserDefinedTags(message);
         firmClock.observeMessage(message);
       }
       if (type.equals(MsgType.HEARTBEAT)) {
-        var request =
-            testRequests.removeRequest(message.getOptionalString(TestReqID.FIELD).orElse(""));
-        if (request != null) {
-          store.confirmReports(request.reportEndIndex());
-          firmClock.measureOffset(message, request.sendNanos());
-          clockRequest = null;
-        }
+        confirmations.receiveHeartbeat(message);
       } else if (type.equals(MsgType.RESEND_REQUEST)) {
         if (!tryStartResend(message)) {
           throw new IncorrectTagValue(BeginSeqNo.FIELD);
@@ -795,22 +382,10 @@ public final class FixSession {
         // QuickFIX/J would count from 1 to the new number, to clear a queue that is empty here.
         store.setNextTargetMsgSeqNum(
             Math.max(store.getNextTargetMsgSeqNum(), message.getInt(NewSeqNo.FIELD)));
-        callbacks.add(listener::onIdReusePossible);
+        engine.addCallback(listener::onIdReusePossible);
       } else if (type.equals(MsgType.LOGON)) {
-        Logon logon = Objects.requireNonNull(heldLogon);
-        heldLogon = null;
-        firmClock.synchronize(message, logon.receiveNanos());
         log.logInfo("logged on from " + session.getRemoteAddress());
-        callbacks.add(() -> listener.onLogon(logon));
-        if (isSet(message, ResetSeqNumFlag.FIELD)) {
-          store.resetNumbers();
-          firmClock.recordReset(message);
-          callbacks.add(listener::onSequenceReset);
-          // A firm that has confirmed all answers has no reason to resend an earlier request.
-          if (!store.hasUnsentReports()) {
-            callbacks.add(listener::onIdReusePossible);
-          }
-        }
+        logons.acceptLogon(message);
       }
     }
 
@@ -822,9 +397,9 @@ public final class FixSession {
     @Override
     public void toAdmin(Message message, SessionID id) {
       timer.recordSend();
-      String type = message.getHeader().getOptionalString(MsgType.FIELD).orElse("");
-      if (type.equals(MsgType.LOGON) && logonExpectedNumber != 0) {
-        message.setInt(NextExpectedMsgSeqNum.FIELD, logonExpectedNumber);
+      String type = getType(message);
+      if (type.equals(MsgType.LOGON)) {
+        logons.completeReply(message);
       } else if (type.equals(MsgType.LOGOUT) && !session.sentLogout()) {
         timer.recordLogout();
       }
@@ -833,7 +408,7 @@ public final class FixSession {
     @Override
     public void onLogout(SessionID id) {
       log.logInfo("is disconnected");
-      callbacks.add(listener::onLogout);
+      engine.addCallback(listener::onLogout);
     }
   }
 }

@@ -54,7 +54,7 @@ final class GapBuffer {
     boolean isOriginal =
         message != null
             && !message.getHeader().isSetField(OrigSendingTime.FIELD)
-            && !message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y");
+            && !MessageFields.isSet(message.getHeader(), PossDupFlag.FIELD);
     BufferedMessage previous = messagesByNumber.get(number);
     boolean wasMissing =
         previous == null ? number <= highestNumber || isOriginal : previous.wasMissing();

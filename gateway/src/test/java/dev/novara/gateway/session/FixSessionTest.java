@@ -83,7 +83,7 @@ final class FixSessionTest {
   void rejectsStaleOrdersByTheFirmsOwnClock() throws Exception {
     client.exchangeRaw(ORDER + " 11=a 34=2 43=Y 122=" + formatTime(-25), "150=8 103=8 58=stale");
     client.exchangeRaw(ORDER + " 11=a 34=3 52=" + formatTime(-25), "35=1");
-    gateway.clock.advance(FixSession.CLOCK_MEASUREMENT_TIMEOUT_NANOS);
+    gateway.clock.advance(ConfirmationTracker.CLOCK_MEASUREMENT_TIMEOUT_NANOS);
     assertFields(client.readMessage(), "150=8 103=8");
     client.exchangeRaw("35=q 11=b 530=7 34=4 52=" + formatTime(-25), "35=r 531=7");
     reconnect(" 34=5 52=" + formatTime(-60), "35=A");
