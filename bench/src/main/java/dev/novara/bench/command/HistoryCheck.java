@@ -6,7 +6,6 @@ import dev.novara.bench.history.HistoryDigests;
 import dev.novara.bench.history.LogAudit;
 import dev.novara.bench.history.StoredLogAudit;
 import dev.novara.bench.history.Violations;
-import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.client.feed.FeedQueries.StatusResult;
 import dev.novara.cluster.config.Member;
@@ -24,7 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.agrona.IoUtil;
+import org.agrona.CloseHelper;
 
 /** Runs the replicas' side of the history check, and prunes the logs of a run that is too long. */
 final class HistoryCheck implements AutoCloseable {
@@ -165,46 +164,37 @@ final class HistoryCheck implements AutoCloseable {
   }
 
   private void auditAndPrune(StoredLogAudit storedAudit) {
-    while (!isPruningStopped) {
-      long deadlineNanos = System.nanoTime() + PRUNE_INTERVAL_NANOS;
-      List<StatusResult> results = queries.getStatuses();
-      storedAudit.advanceAudit(ReplicaProbe.getFinalSteps(results));
-      long[] snapshotBlocks =
-          results.stream()
-              .map(StatusResult::status)
-              .mapToLong(status -> status == null ? 0 : status.snapshotBlockIndex())
-              .sorted()
-              .toArray();
-      long quorumBlock = snapshotBlocks[Limits.REPLICA_COUNT - Limits.QUORUM_SIZE];
-      for (StatusResult result : results) {
-        if (result.status() != null) {
-          pruneReplica(
-              result.replicaIndex(),
-              Math.min(quorumBlock, storedAudit.getAuditedBlockIndex(result.replicaIndex())));
+    List<ReplicaPruner> pruners =
+        IntStream.range(0, Limits.REPLICA_COUNT)
+            .mapToObj(index -> new ReplicaPruner(setup.cluster().config(), index, setup.progress()))
+            .toList();
+    try {
+      while (!isPruningStopped) {
+        long deadlineNanos = System.nanoTime() + PRUNE_INTERVAL_NANOS;
+        List<StatusResult> results = queries.getStatuses();
+        storedAudit.advanceAudit(ReplicaProbe.getFinalSteps(results));
+        long quorumBlock = findQuorumSnapshotBlock(results);
+        for (StatusResult result : results) {
+          if (result.status() != null) {
+            long auditedBlock = storedAudit.getAuditedBlockIndex(result.replicaIndex());
+            pruners.get(result.replicaIndex()).startPrune(Math.min(quorumBlock, auditedBlock));
+          }
         }
+        Deadlines.sleepUntil(deadlineNanos);
       }
-      Deadlines.sleepUntil(deadlineNanos);
+    } finally {
+      CloseHelper.closeAll(pruners);
     }
   }
 
-  private void pruneReplica(int replicaIndex, long blockIndex) {
-    try {
-      if (blockIndex > 0 && queries.pruneSegments(replicaIndex, blockIndex) > 0) {
-        IoUtil.delete(
-            setup
-                .cluster()
-                .config()
-                .replicas()
-                .get(replicaIndex)
-                .directory()
-                .resolve(FileSystemDisk.ARCHIVE_NAME)
-                .toFile(),
-            false);
-      }
-    } catch (FeedException exception) {
-      setup
-          .progress()
-          .accept("cannot prune replica" + replicaIndex + " now: " + exception.getMessage());
-    }
+  /** Returns the last block that the snapshots of a quorum cover. */
+  private static long findQuorumSnapshotBlock(List<StatusResult> results) {
+    long[] snapshotBlocks =
+        results.stream()
+            .map(StatusResult::status)
+            .mapToLong(status -> status == null ? 0 : status.snapshotBlockIndex())
+            .sorted()
+            .toArray();
+    return snapshotBlocks[Limits.REPLICA_COUNT - Limits.QUORUM_SIZE];
   }
 }

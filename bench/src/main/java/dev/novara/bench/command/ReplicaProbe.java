@@ -26,7 +26,11 @@ final class ReplicaProbe {
   private ReplicaProbe() {}
 
   static FeedQueries createQueries(ClusterConfig config) {
-    return FeedQueries.create(loadCredentials(config), config.getFeedAddresses(), QUERY_TIMEOUT);
+    return createQueries(config, QUERY_TIMEOUT);
+  }
+
+  static FeedQueries createQueries(ClusterConfig config, Duration timeout) {
+    return FeedQueries.create(loadCredentials(config), config.getFeedAddresses(), timeout);
   }
 
   static FeedClient createFeedClient(ClusterConfig config, FeedListener listener) {
