@@ -14,10 +14,19 @@ final class FreezeForecast {
   private static final int TOLERANCE_NANOS = 2500;
 
   /** The closed interval starts this much early, for the error of a prediction. */
-  private static final int MARGIN_NANOS = 1000;
+  private static final int MARGIN_NANOS = 500;
 
-  /** Whatever the bound: under overload, requests wait for most of it even without a stall. */
-  private static final int MIN_STALL_NANOS = 5000;
+  /**
+   * The closed interval ends this long after a predicted start. A client that resumes before the
+   * responders refuses its requests by itself only from then on.
+   */
+  private static final int TRAIL_NANOS = 5000;
+
+  /**
+   * Whatever the bound: under overload, requests wait for most of it even without a stall. A tick
+   * can take only 3 us, and its series must not end meanwhile.
+   */
+  private static final int MIN_STALL_NANOS = 2000;
 
   /** Another guard can overwrite an interval, so each compares it with its own this often. */
   private static final int CHECK_INTERVAL_NANOS = 50_000;
@@ -31,9 +40,6 @@ final class FreezeForecast {
 
   private static final int INITIAL_SCORE = 2;
   private static final int MAX_SCORE = 16;
-
-  /** Equally spaced stalls that start a series, the newest included. */
-  private static final int CONFIRMATION_COUNT = 4;
 
   private final ControlBlock control;
   private final int leadNanos;
@@ -81,11 +87,19 @@ final class FreezeForecast {
     return false;
   }
 
-  /** Starts a series with the shortest period that links {@code startNanos} to earlier stalls. */
+  /**
+   * Starts a series with the shortest period that links {@code startNanos} to three earlier stalls.
+   * The search takes linear time, because this guard answers nothing meanwhile.
+   */
   private void findSeries(long startNanos) {
-    for (int index = 0; index < historyCount; index++) {
-      long periodNanos = startNanos - history[index];
-      if (periodNanos >= MIN_PERIOD_NANOS && hasPredecessors(index, periodNanos)) {
+    for (int first = 0, second = 0, third = 0; first < historyCount; first++) {
+      long periodNanos = startNanos - history[first];
+      second = skipLaterStalls(second, history[first] - periodNanos);
+      if (periodNanos < MIN_PERIOD_NANOS || !isStallAt(second, history[first] - periodNanos)) {
+        continue;
+      }
+      third = skipLaterStalls(third, history[second] - periodNanos);
+      if (isStallAt(third, history[second] - periodNanos)) {
         int series = seriesCount < MAX_SERIES_COUNT ? seriesCount++ : findRarestSeries();
         periods[series] = periodNanos;
         nextStarts[series] = startNanos + periodNanos;
@@ -106,25 +120,21 @@ final class FreezeForecast {
     return rarestSeries;
   }
 
-  private boolean hasPredecessors(int index, long periodNanos) {
-    long expectedNanos = history[index] - periodNanos;
-    int matchCount = 2;
-    for (int older = index + 1;
-        older < historyCount && history[older] >= expectedNanos - TOLERANCE_NANOS;
-        older++) {
-      if (history[older] <= expectedNanos + TOLERANCE_NANOS) {
-        if (++matchCount == CONFIRMATION_COUNT) {
-          return true;
-        }
-        expectedNanos = history[older] - periodNanos;
-      }
+  /** Returns the first index from {@code index} on whose stall is not after {@code timeNanos}. */
+  private int skipLaterStalls(int index, long timeNanos) {
+    while (index < historyCount && history[index] > timeNanos + TOLERANCE_NANOS) {
+      index++;
     }
-    return false;
+    return index;
+  }
+
+  private boolean isStallAt(int index, long timeNanos) {
+    return index < historyCount && history[index] >= timeNanos - TOLERANCE_NANOS;
   }
 
   /** Drops the series whose stalls have stopped, and publishes the earliest prediction. */
   private void publishNextInterval(long nowNanos) {
-    long earliestNanos = Long.MAX_VALUE - TOLERANCE_NANOS;
+    long earliestNanos = Long.MAX_VALUE;
     for (int series = seriesCount - 1; series >= 0; series--) {
       while (nextStarts[series] + TOLERANCE_NANOS < nowNanos && --scores[series] >= 0) {
         nextStarts[series] += periods[series];
@@ -138,13 +148,19 @@ final class FreezeForecast {
         earliestNanos = Math.min(earliestNanos, nextStarts[series]);
       }
     }
-    nextCheckNanos = Math.min(earliestNanos + TOLERANCE_NANOS, nowNanos + CHECK_INTERVAL_NANOS);
     long publishedNanos = control.readClosedStartNanos(nowNanos);
-    int lengthNanos = leadNanos + TOLERANCE_NANOS;
+    int lengthNanos = leadNanos + TRAIL_NANOS;
     boolean hasEnded = publishedNanos == 0 || publishedNanos + lengthNanos <= nowNanos;
     long startNanos = earliestNanos - leadNanos;
     if (seriesCount > 0 && (hasEnded || startNanos < publishedNanos - MARGIN_NANOS)) {
       control.writeClosedInterval(startNanos, lengthNanos);
+      publishedNanos = startNanos;
     }
+    long remainingNanos = publishedNanos + lengthNanos - nowNanos;
+    nextCheckNanos =
+        nowNanos
+            + (remainingNanos > 0 && remainingNanos < CHECK_INTERVAL_NANOS
+                ? remainingNanos
+                : CHECK_INTERVAL_NANOS);
   }
 }

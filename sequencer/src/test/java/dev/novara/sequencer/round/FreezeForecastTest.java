@@ -37,6 +37,28 @@ class FreezeForecastTest {
         .isGreaterThan(0.95);
   }
 
+  /** A tick stops an idle host for only 3 us, and then one under load for 10 us. */
+  @Test
+  void keepsASeriesWhileItsStallsAreShort() {
+    try (var lanes =
+        new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
+      var forecast = new FreezeForecast(lanes.getControl());
+      int predictedCount = 0;
+      for (long now = 500; now <= 200 * MILLISECOND; now += 500) {
+        forecast.recordClockRead(now);
+        if (now % MILLISECOND == 0) {
+          // A client can resume before the responders, and refuses only after 1.25 bounds.
+          boolean isPredicted =
+              lanes.getControl().isClosed(now - 5000) && lanes.getControl().isClosed(now + 4900);
+          predictedCount += isPredicted ? 1 : 0;
+          now += now / MILLISECOND % 50 < 10 ? 10_000 : 2500;
+        }
+      }
+      // The first four stalls start the series.
+      assertThat(predictedCount).isEqualTo(196);
+    }
+  }
+
   @Test
   void reopensWhenThePeriodicFreezesStop() {
     assertThat(simulateHost(5000, 100 * MILLISECOND, 4 * MILLISECOND).closedShare()).isZero();
