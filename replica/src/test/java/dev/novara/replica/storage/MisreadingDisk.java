@@ -9,6 +9,7 @@ public final class MisreadingDisk extends ForwardingDisk {
   private final String suffix;
   private int remainingReadCount = -1;
   private int byteOffset;
+  private int readCount;
 
   /** Misreads only snapshots. */
   public MisreadingDisk(Disk delegate) {
@@ -23,6 +24,10 @@ public final class MisreadingDisk extends ForwardingDisk {
   public void misreadAfter(int readCount, int byteOffset) {
     remainingReadCount = readCount;
     this.byteOffset = byteOffset;
+  }
+
+  public int getReadCount() {
+    return readCount;
   }
 
   public boolean hasMisread() {
@@ -44,6 +49,7 @@ public final class MisreadingDisk extends ForwardingDisk {
       @Override
       public void read(ByteBuffer buffer, long position) {
         file.read(buffer, position);
+        readCount++;
         if (remainingReadCount-- == 0) {
           buffer.put(byteOffset, (byte) (buffer.get(byteOffset) ^ 1));
         }

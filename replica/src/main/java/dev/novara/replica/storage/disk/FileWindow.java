@@ -2,6 +2,7 @@ package dev.novara.replica.storage.disk;
 
 import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 
+import dev.novara.protocol.Limits;
 import org.agrona.DirectBuffer;
 
 /** Unaligned reads through a buffer whose read-ahead grows while the reads are sequential. */
@@ -31,7 +32,9 @@ public final class FileWindow implements AutoCloseable {
   public int load(long position, int length) {
     long endPosition = startPosition + loadedBytes;
     if (position < startPosition || position + length > endPosition) {
-      boolean isSequential = position >= startPosition && position <= endPosition;
+      // A reader of the log skips the gap after each group, which is smaller than a write unit.
+      boolean isSequential =
+          position >= startPosition && position <= endPosition + Limits.MAX_WRITE_UNIT_BYTES;
       int readAheadBytes = isSequential ? Math.min(2 * loadedBytes, MAX_READ_AHEAD_BYTES) : 0;
       int offset = (int) (position % PAGE_BYTES);
       startPosition = position - offset;
