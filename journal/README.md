@@ -5,6 +5,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 
 ## Foundations
 
+- [Where the open's time goes, and its limit](time-budget.md)
 - [Prior work: deadline admission and pipelined quorum finality](prior-work.md)
 - [Topologies of the first-response path](topologies.md)
 - [Modules and class paths](modules.md)
@@ -66,6 +67,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Block codec](block-codec.md)
 - [Log layout and recovery](log-recovery.md)
 - [Direct writes into growing files](disk-writes.md)
+- [A whole day](whole-day.md)
 - [Slow flushes in a local cluster](flush-latency.md)
 - [Segment compaction and the trade record](segment-compaction.md)
 - [Priority of the voter and flush threads](replica-scheduling.md)
