@@ -61,14 +61,10 @@ final class DiskFaultInjector {
       return false;
     }
     BackupStore.OldDisk disk = disks.get(environment.random().nextInt(disks.size()));
-    // Two disks of an earlier restore of this backup look like the survivors of a rollback.
-    boolean isOfSameBackup = disk.generation() >= backups.getRestoredGeneration();
-    boolean isSecondOldDisk =
-        isOfSameBackup && replicas.stream().anyMatch(ReplicaService::hasBlocksOfEarlierRestore);
-    if (!isWithinModel(replica) || isSecondOldDisk) {
+    if (!isWithinModel(replica)) {
       return false;
     }
-    replica.returnOldDisk(disk.image(), isOfSameBackup);
+    replica.returnOldDisk(disk.image(), disk.generation() >= backups.getRestoredGeneration());
     rebootAtRandom(replica);
     return true;
   }

@@ -8,6 +8,7 @@ import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.simulator.FinalLog.Step;
 import dev.novara.simulator.Violation.Kind;
 import java.util.BitSet;
+import java.util.List;
 
 /** Demands progress of a cluster whose faults have ended, drains it and compares all histories. */
 final class FinalCheck {
@@ -123,10 +124,7 @@ final class FinalCheck {
                   cluster.sequencers.stream()
                       .anyMatch(sequencer -> sequencer.isWaitingBecauseOf(replica)))
           .forEach(ReplicaService::wipeDisk);
-      cluster.replicas.stream()
-          .filter(this::isDisputedLastCopy)
-          .findFirst()
-          .ifPresent(this::wipeOtherDisks);
+      wipeDisksWithoutDisputedSteps();
     }
     boolean isWaiting =
         cluster.findActiveSequencer().isEmpty()
@@ -161,23 +159,29 @@ final class FinalCheck {
         >= Limits.QUORUM_SIZE;
   }
 
-  /** Returns whether a sequencer disputes steps of this restore that two other replicas lost. */
-  private boolean isDisputedLastCopy(ReplicaService replica) {
-    return !replica.hasOldDisk()
-        && replica.hasStartedIncarnation()
-        && cluster.replicas.stream()
-            .filter(other -> other != replica && !other.hasOldDisk())
-            .allMatch(other -> other.isReady() && !other.hasStartedIncarnation())
-        && cluster.replicas.stream().filter(ReplicaService::isSuspect).count() >= 2
-        && cluster.sequencers.stream().anyMatch(sequencer -> sequencer.isDisputingStepsOf(replica));
+  /**
+   * Applies the logged remedy for disputed steps of this restore, if the other replicas of their
+   * quorum have lost data. The override follows.
+   */
+  private void wipeDisksWithoutDisputedSteps() {
+    List<ReplicaService> holders =
+        cluster.replicas.stream()
+            .filter(replica -> !replica.hasOldDisk() && replica.hasStartedIncarnation())
+            .toList();
+    List<ReplicaService> others =
+        cluster.replicas.stream().filter(replica -> !holders.contains(replica)).toList();
+    if (holders.stream().anyMatch(this::isDisputed)
+        && others.stream().allMatch(other -> other.hasOldDisk() || other.isReady())
+        && holders.size() + cluster.replicas.stream().filter(ReplicaService::isSuspect).count()
+            >= Limits.QUORUM_SIZE
+        && holders.size() < Limits.QUORUM_SIZE) {
+      others.forEach(ReplicaService::wipeDisk);
+      leaderlessCount = 0;
+    }
   }
 
-  /** Applies the remedy that the sequencer logs. The override follows. */
-  private void wipeOtherDisks(ReplicaService survivor) {
-    cluster.replicas.stream()
-        .filter(replica -> replica != survivor)
-        .forEach(ReplicaService::wipeDisk);
-    leaderlessCount = 0;
+  private boolean isDisputed(ReplicaService replica) {
+    return cluster.sequencers.stream().anyMatch(sequencer -> sequencer.isDisputingStepsOf(replica));
   }
 
   /**

@@ -243,11 +243,6 @@ final class ReplicaService extends Service {
     return hasOldDisk && isOldDiskOfSameBackup;
   }
 
-  /** Returns whether such a disk came back, and the replica has not been synced or wiped since. */
-  boolean hasBlocksOfEarlierRestore() {
-    return isOldDiskOfSameBackup;
-  }
-
   int getPromisedEpoch() {
     return requireNonNull(instance).node.getVoterView().getPromisedEpoch();
   }
@@ -269,7 +264,6 @@ final class ReplicaService extends Service {
     }
     if (bootCount >= firstRepairingBoot && hasState(ReplicaState.SYNCED)) {
       firstRepairingBoot = 0;
-      isOldDiskOfSameBackup = false;
       mustBeVerified = !isSuspect();
     }
     long finalIndex = getLog().getFinalBlockIndex();
@@ -372,7 +366,6 @@ final class ReplicaService extends Service {
     kill();
     disk.wipe();
     hasOldDisk = false;
-    isOldDiskOfSameBackup = false;
     recordDataLoss("is wiped");
   }
 

@@ -157,7 +157,7 @@ abstract class Service {
   }
 
   final boolean isDisputingStepsOf(Service replica) {
-    return waitMessage.contains(replica.name + ": it alone has steps after the restored ones");
+    return waitMessage.contains(replica.name + ": it has disputed steps after the restored ones");
   }
 
   private void onExit() {

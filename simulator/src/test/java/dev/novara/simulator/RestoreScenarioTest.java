@@ -34,7 +34,6 @@ class RestoreScenarioTest {
 
   /** The two look like the survivors of a cluster in which a third replica was rolled back. */
   @Test
-  @ExpectedToFail(value = "they equal disks whose steps must be kept", failure = "last final step")
   void twoDisksOfAnEarlierRestoreAreRefusedAfterAnInterruptedFirstElection() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       backups.tryCreateBackup(scenario.getReplica(0));

@@ -194,9 +194,9 @@ public final class IncarnationSelector {
   }
 
   /**
-   * A first epoch with steps was final on three replicas. If only one has it, and three others of
-   * its generation have no first epoch, then it is from an earlier restore of their backup.
-   * Generation 0 has no restore.
+   * A first epoch with steps was final on three replicas. If three replicas of its generation lack
+   * it and have no steps, then it can be from an earlier restore of their backup. Generation 0 has
+   * no restore.
    */
   private boolean isEstablished(Incarnation incarnation) {
     if (incarnation.firstEntry == null) {
@@ -215,8 +215,7 @@ public final class IncarnationSelector {
     boolean hasSteps =
         countDisks(disk -> disk.hasSteps && disk.incarnation.equals(incarnation)) > 0;
     return holderCount >= Limits.QUORUM_SIZE
-        || (hasSteps
-            && (holderCount > 1 || incarnation.generation == 0 || pendingCount <= MINORITY_SIZE));
+        || (hasSteps && (incarnation.generation == 0 || pendingCount <= MINORITY_SIZE));
   }
 
   /** Replicas without a first epoch could belong to either of two restores of one backup. */
@@ -250,7 +249,7 @@ public final class IncarnationSelector {
 
   /**
    * Every replica grants the first election, so only rolled-back ones are unused afterwards. Unless
-   * three are, the steps of {@code disk} may be final ones of this restore, which two others lost.
+   * three are, the steps of {@code disk} may be final ones of this restore, which other replicas lost.
    */
   private boolean mayBeLastCopy(Disk disk, Incarnation incarnation) {
     return incarnation.firstEntry == null

@@ -130,9 +130,9 @@ public final class QuorumMonitor {
         causes.add(
             "replica"
                 + session.getReplicaIndex()
-                + ": it alone has steps after the restored ones, up to step "
+                + ": it has disputed steps after the restored ones, up to step "
                 + session.getLastStep()
-                + ". If they are from an earlier restore, move its directory away; otherwise empty the other four and use --accept-data-loss");
+                + ". If they are from an earlier restore, move its directory away; otherwise stop the sequencers, empty the replicas without those steps and use --accept-data-loss");
       } else if (!session.isMember() && hasMember) {
         causes.add("replica" + session.getReplicaIndex() + ": it is of another incarnation");
       } else if (session.getState() != session.getReportedState()) {

@@ -135,7 +135,7 @@ class IncarnationTest {
     cluster.runTimeouts(50);
 
     assertThat(cluster.messages)
-        .filteredOn(message -> message.contains("replica0: it alone has steps"))
+        .filteredOn(message -> message.contains("replica0: it has disputed steps"))
         .hasSize(1);
   }
 
@@ -193,12 +193,80 @@ class IncarnationTest {
     cluster.runTimeouts(50);
     assertThat(second.getElectionCount()).isZero();
     assertThat(cluster.messages)
-        .anyMatch(message -> message.contains("replica0: it alone has steps"));
+        .anyMatch(message -> message.contains("replica0: it has disputed steps"));
 
     cluster.killSequencer(0);
     List.of(1, 2, 3, 4).forEach(cluster::wipeReplica);
     cluster.runUntil(cluster.startForcedSequencer(0, OptionalLong.empty())::isServing);
     assertThat(cluster.getFinalStep(0)).isEqualTo(3);
+  }
+
+  @Test
+  void twoDisksOfAnEarlierRestoreAreNotAdoptedAfterAnInterruptedFirstElection() {
+    MemoryStorage firstOldDisk = createOldDisk(true);
+    MemoryStorage secondOldDisk = copyDisk(1);
+    restoreBackupAndInterruptFirstElection();
+    replaceDisk(0, firstOldDisk);
+    replaceDisk(1, secondOldDisk);
+
+    assertStepsOfTwoReplicasAreDisputed();
+
+    cluster.killSequencer(0);
+    List.of(0, 1).forEach(cluster::wipeReplica);
+    cluster.runUntil(cluster.startForcedSequencer(0, OptionalLong.empty())::isServing);
+    assertThat(cluster.getFinalStep(0)).isEqualTo(2);
+  }
+
+  @Test
+  void twoCopiesOfTheFirstStepsAfterARestoreAreKeptByTheLoggedRemedy() {
+    finalizeFirstStepAfterARestoreOnThreeReplicas();
+    replaceDisk(2, createRestoredDisk());
+    cluster.healLinks();
+
+    assertStepsOfTwoReplicasAreDisputed();
+
+    cluster.killSequencer(0);
+    List.of(2, 3, 4).forEach(cluster::wipeReplica);
+    cluster.runUntil(cluster.startForcedSequencer(0, OptionalLong.of(3))::isServing);
+    assertThat(cluster.getFinalStep(0)).isEqualTo(3);
+  }
+
+  @Test
+  void twoCopiesOfTheFirstStepsAfterARestoreAreAdoptedBesideAWipedReplica() {
+    finalizeFirstStepAfterARestoreOnThreeReplicas();
+    cluster.wipeReplica(2);
+    cluster.healLinks();
+
+    startServing();
+
+    assertThat(cluster.getFinalStep(0)).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first disk gives both restores the same incarnation id",
+      failure = "final step")
+  void diskOfAnEarlierRestoreIsRefusedAfterItsEpochStartWasAdopted() {
+    restoreBackup();
+    startServing();
+    MemoryStorage diskWithoutSteps = copyDisk(0);
+    for (int count = 0; count < 3; count++) {
+      cluster.killSequencer(0);
+      startServing();
+    }
+    addFinalSteps(5);
+    MemoryStorage diskWithSteps = copyDisk(1);
+    restoreBackupAndInterruptFirstElection();
+    replaceDisk(0, diskWithoutSteps);
+    Proposer interrupted = cluster.startSequencer(0);
+    cluster.runUntil(() -> interrupted.getRole() == Proposer.Role.ACTIVE);
+    cluster.killSequencer(0);
+    replaceDisk(1, diskWithSteps);
+
+    cluster.startSequencer(0);
+    cluster.runTimeouts(50);
+
+    assertThat(cluster.getFinalStep(0)).as("final step").isEqualTo(2);
   }
 
   @Test
@@ -301,6 +369,17 @@ class IncarnationTest {
     cluster.runUntil(() -> cluster.isSynced(0));
   }
 
+  private void assertStepsOfTwoReplicasAreDisputed() {
+    Proposer proposer = cluster.startSequencer(0);
+    cluster.runTimeouts(50);
+    assertThat(proposer.getElectionCount()).as("elections").isZero();
+    assertThat(cluster.messages)
+        .anyMatch(
+            message ->
+                message.contains("replica0: it has disputed steps")
+                    && message.contains("replica1: it has disputed steps"));
+  }
+
   private void assertOldDiskIsRefused(long finalStep) {
     startServing();
     cluster.runTimeouts(30);
@@ -342,6 +421,19 @@ class IncarnationTest {
     for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
       replaceDisk(index, createRestoredDisk());
     }
+  }
+
+  private void restoreBackupAndInterruptFirstElection() {
+    restoreBackup();
+    cluster.hostRecords.clear();
+    cluster.startSequencer(0);
+    cluster.runUntil(
+        () ->
+            cluster.replicas.values().stream()
+                .noneMatch(
+                    replica ->
+                        Incarnations.isInitialPromise(replica.storage().getStoredPromise())));
+    cluster.killSequencer(0);
   }
 
   private MemoryStorage createRestoredDisk() {
