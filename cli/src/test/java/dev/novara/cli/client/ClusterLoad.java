@@ -6,7 +6,10 @@ import static org.awaitility.Awaitility.await;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
+import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.VenueSettings;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -14,6 +17,9 @@ import java.util.concurrent.locks.LockSupport;
 /** Trades as firm 0 on a thread of its own, while a test changes the cluster. */
 public final class ClusterLoad implements AutoCloseable {
   private static final long REQUEST_INTERVAL_NANOS = 1_000_000;
+
+  /** A leader that gets no CPU for this long can be replaced, which revokes its open results. */
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
   private final CompletableFuture<ClusterClient> result;
   private volatile boolean isStopping;
@@ -24,6 +30,12 @@ public final class ClusterLoad implements AutoCloseable {
         CompletableFuture.supplyAsync(
             () -> sendOrders(cluster), task -> Thread.ofPlatform().daemon().start(task));
     waitForProgress();
+  }
+
+  /** Returns the options of a cluster in which a loaded host causes no failover. */
+  public static LocalClusterOptions createClusterOptions() {
+    return new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping())
+        .setElectionTimeoutNanos(ELECTION_TIMEOUT.toNanos());
   }
 
   /** Waits until the client has more final results than at the call. */

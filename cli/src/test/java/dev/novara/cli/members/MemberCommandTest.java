@@ -12,14 +12,11 @@ import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.ChildProcess;
-import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.FreePorts;
 import dev.novara.cluster.launch.LocalCluster;
-import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.cluster.launch.ServerCommands;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.MemberEditor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,7 +50,7 @@ class MemberCommandTest {
   void startCluster() throws IOException {
     cluster =
         LocalCluster.start(
-            new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping())
+            ClusterLoad.createClusterOptions()
                 .setServerCommands(this::createCommand));
     load = new ClusterLoad(cluster);
     operatorFile = createHost(cluster.getConfigFile());
@@ -82,8 +79,7 @@ class MemberCommandTest {
     waitForExit(REPLICA, "has replaced or removed replica2");
     IoUtil.delete(cluster.getConfig().replicas().get(2).directory().toFile(), false);
     startOnNewHost(REPLICA);
-    cluster.kill(new Member(Role.REPLICA, 0));
-    cluster.kill(new Member(Role.REPLICA, 1));
+    killOtherReplicas();
 
     load.assertNothingIsRevoked();
     assertThat(ClusterFile.read(operatorFile).replicas().get(2).feedPort()).isEqualTo(ports.get(1));
@@ -111,12 +107,12 @@ class MemberCommandTest {
           getKeyDirectory(operatorFile).resolve(fileName),
           getKeyDirectory(configFiles.get(member)).resolve(fileName),
           REPLACE_EXISTING);
+      waitUntilHealthy();
     }
     runCommand("member", "rotate-key", "operator").assertSuccess();
     runCommand("handover", "--to", leader.getName()).assertSuccess();
     runCommand("key", "replace", "--firm", 0).assertSuccess();
-    cluster.kill(new Member(Role.REPLICA, 0));
-    cluster.kill(new Member(Role.REPLICA, 1));
+    killOtherReplicas();
 
     load.assertNothingIsRevoked();
     runCommand("book", "--key-of-firm", 0).assertSuccess();
@@ -197,6 +193,13 @@ class MemberCommandTest {
                     Integer.toString(member.index()))),
             CpuAffinity.getAllowedCpus(),
             cluster.getDirectory().resolve(member.getName() + ".log"));
+  }
+
+  /** Leaves a quorum that needs {@link #REPLICA}, once every process has reconnected to it. */
+  private void killOtherReplicas() {
+    waitUntilHealthy();
+    cluster.kill(new Member(Role.REPLICA, 0));
+    cluster.kill(new Member(Role.REPLICA, 1));
   }
 
   private void waitUntilHealthy() {

@@ -4,10 +4,7 @@ import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cli.client.ClusterLoad;
-import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
-import dev.novara.cluster.launch.LocalClusterOptions;
-import dev.novara.protocol.VenueSettings;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +12,7 @@ class HandoverCommandTest {
   @Test
   void leadMovesToTheNamedSequencerWithoutARevocation() {
     var options =
-        new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping());
+        ClusterLoad.createClusterOptions();
     try (var cluster = LocalCluster.start(options);
         var load = new ClusterLoad(cluster)) {
       Path file = cluster.getConfigFile();

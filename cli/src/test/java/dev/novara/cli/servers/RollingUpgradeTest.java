@@ -7,14 +7,11 @@ import dev.novara.cli.client.ClusterLoad;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
-import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.JvmRole;
 import dev.novara.cluster.launch.LocalCluster;
-import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.cluster.launch.ServerCommands;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ProtocolVersions;
-import dev.novara.protocol.VenueSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +38,7 @@ class RollingUpgradeTest {
   void processesCanGoBackUntilTheNewVersionStarts() throws Exception {
     compileNewBuild();
     var options =
-        new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping())
+        ClusterLoad.createClusterOptions()
             .setServerCommands(this::createCommand);
     var replica = new Member(Role.REPLICA, 4);
     try (var cluster = LocalCluster.start(options);

@@ -25,7 +25,7 @@ public final class LocalClusterOptions {
   private final CpuLayout layout;
   private Map<VenueLimit, Long> limits = Map.of();
   private int boundNanos;
-
+  private long electionTimeoutNanos;
   private long snapshotIntervalSteps = ClusterConfig.DEFAULT_SNAPSHOT_INTERVAL_STEPS;
   private boolean isFreezeForecastEnabled = ClusterConfig.DEFAULT_FREEZE_FORECAST;
   private boolean isCommitTraceEnabled;
@@ -39,11 +39,12 @@ public final class LocalClusterOptions {
   private ServerCommands serverCommands = ServerCommands.PRODUCTION;
   private Path parentDirectory = DEFAULT_PARENT_DIRECTORY;
 
-  /** The bounds default to those of {@code layout}. */
+  /** The bounds and the election timeout default to those of {@code layout}. */
   public LocalClusterOptions(VenueSettings venue, CpuLayout layout) {
     this.venue = venue;
     this.layout = layout;
     boundNanos = layout.getBoundNanos();
+    electionTimeoutNanos = layout.getElectionTimeoutNanos();
   }
 
   /** Sets the initial limits. By default there are none, and the log starts with no step. */
@@ -55,6 +56,11 @@ public final class LocalClusterOptions {
   /** The cluster file rounds it up to microseconds. */
   public LocalClusterOptions setBoundNanos(int boundNanos) {
     this.boundNanos = boundNanos;
+    return this;
+  }
+
+  public LocalClusterOptions setElectionTimeoutNanos(long electionTimeoutNanos) {
+    this.electionTimeoutNanos = electionTimeoutNanos;
     return this;
   }
 
@@ -151,7 +157,7 @@ public final class LocalClusterOptions {
         dataDirectory.resolve("keys"),
         memoryDirectory.resolve("counters"),
         layout.idleMode(),
-        layout.getElectionTimeoutNanos(),
+        electionTimeoutNanos,
         snapshotIntervalSteps,
         isFreezeForecastEnabled,
         isCommitTraceEnabled ? memoryDirectory.resolve("trace") : null,
