@@ -73,7 +73,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [One replica with a hung disk kept a restarted standby without a book](standby-waits-for-hung-disk.md)
 - [A restarted sequencer waited for a snapshot that never came](standby-waits-for-snapshot.md)
 - [A restarted replica truncated blocks that its files record as final](survivor-truncates-stored-final-steps.md)
-- [Two disks of an earlier restore bring its lost steps back (open)](two-disks-of-an-earlier-restore.md)
+- [Two disks of an earlier restore brought its lost steps back](two-disks-of-an-earlier-restore.md)
 - [Two empty replicas and one process restart stopped the venue](two-empty-one-restart-no-election.md)
 - [Two rolled-back disks and a late host lost final steps](two-rollbacks-lose-final-step.md)
 - [Two replicas that returned to their old hosts lost final steps](two-stale-host-records.md)
