@@ -2,7 +2,6 @@ package dev.novara.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;

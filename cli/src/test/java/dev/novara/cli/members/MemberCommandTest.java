@@ -50,8 +50,7 @@ class MemberCommandTest {
   void startCluster() throws IOException {
     cluster =
         LocalCluster.start(
-            ClusterLoad.createClusterOptions()
-                .setServerCommands(this::createCommand));
+            ClusterLoad.createClusterOptions().setServerCommands(this::createCommand));
     load = new ClusterLoad(cluster);
     operatorFile = createHost(cluster.getConfigFile());
   }

@@ -11,8 +11,7 @@ import org.junit.jupiter.api.Test;
 class HandoverCommandTest {
   @Test
   void leadMovesToTheNamedSequencerWithoutARevocation() {
-    var options =
-        ClusterLoad.createClusterOptions();
+    var options = ClusterLoad.createClusterOptions();
     try (var cluster = LocalCluster.start(options);
         var load = new ClusterLoad(cluster)) {
       Path file = cluster.getConfigFile();

@@ -37,9 +37,7 @@ class RollingUpgradeTest {
   @Test
   void processesCanGoBackUntilTheNewVersionStarts() throws Exception {
     compileNewBuild();
-    var options =
-        ClusterLoad.createClusterOptions()
-            .setServerCommands(this::createCommand);
+    var options = ClusterLoad.createClusterOptions().setServerCommands(this::createCommand);
     var replica = new Member(Role.REPLICA, 4);
     try (var cluster = LocalCluster.start(options);
         var load = new ClusterLoad(cluster)) {

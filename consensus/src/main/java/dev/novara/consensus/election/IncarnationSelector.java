@@ -249,7 +249,8 @@ public final class IncarnationSelector {
 
   /**
    * Every replica grants the first election, so only rolled-back ones are unused afterwards. Unless
-   * three are, the steps of {@code disk} may be final ones of this restore, which other replicas lost.
+   * three are, the steps of {@code disk} may be final ones of this restore, which other replicas
+   * lost.
    */
   private boolean mayBeLastCopy(Disk disk, Incarnation incarnation) {
     return incarnation.firstEntry == null

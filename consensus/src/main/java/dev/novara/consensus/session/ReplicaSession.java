@@ -28,7 +28,9 @@ public final class ReplicaSession {
     OBSOLETE,
     /** It has steps of a later generation, so the selected incarnation has been replaced. */
     SUPERSEDING,
-    /** It has steps of this generation that three others lack: of this restore, or an earlier one. */
+    /**
+     * It has steps of this generation that three others lack: of this restore, or an earlier one.
+     */
     DISPUTED,
     UNKNOWN
   }
