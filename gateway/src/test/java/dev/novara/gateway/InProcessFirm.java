@@ -211,6 +211,11 @@ public final class InProcessFirm implements Firm.Venue, AutoCloseable {
   }
 
   @Override
+  public void runAfterCommit(Runnable action) {
+    action.run();
+  }
+
+  @Override
   public void runAfterResults(Runnable action) {
     if (waitingActions == null) {
       action.run();

@@ -3,6 +3,7 @@ package dev.novara.gateway.orders;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One firm's cancel on disconnect. See docs/cancel-on-disconnect.md. */
@@ -19,6 +20,7 @@ public final class DisconnectState {
   private static final long UNKNOWN = -1;
 
   private final PendingRequests pendingRequests;
+  private final Executor commitExecutor;
 
   /** Whether a session that asked for it is logged on, or was when the last owner ended. */
   private final Counter sessionFlag;
@@ -32,19 +34,21 @@ public final class DisconnectState {
   /** Whether the Logon that waits asks for it, or null if none waits. */
   private @Nullable Boolean isRequested;
 
-  /**
-   * Whether an unconfirmed bind ends the registration for a Logon. That step cancels nothing, so
-   * the session's cancel stays due until the Logon is accepted.
-   */
-  private boolean isEndingRegistration;
+  /** What follows the finality of a commit for a Logon that turns it off, or null. */
+  private @Nullable Runnable commitAction;
 
   private boolean hasSession;
-  private long boundTimeoutNanos = UNKNOWN;
+  private boolean isBinding = true;
 
-  /** The timeout of another program's registration, which only an accepted Logon ends, or 0. */
+  /** The timeout of the last final bind. */
+  private long boundTimeoutNanos;
+
+  /** The timeout of a registration that only an accepted Logon ends, or 0. */
   private long inheritedTimeoutNanos = UNKNOWN;
 
-  public DisconnectState(Store store, PendingRequests pendingRequests) {
+  /** {@code commitExecutor} runs an action once a new commit is final, and its output released. */
+  public DisconnectState(Store store, PendingRequests pendingRequests, Executor commitExecutor) {
+    this.commitExecutor = commitExecutor;
     this.pendingRequests = pendingRequests;
     sessionFlag = store.loadCounter("cancel_on_disconnect", 0);
     upgradedSessionFlag = store.loadCounter("has_upgraded_session", 0);
@@ -53,7 +57,7 @@ public final class DisconnectState {
 
   /** Takes a final step that sets the firm's timeout. */
   public void trackRegistration(long timeoutNanos) {
-    if (!isSessionTimeout(timeoutNanos) && !(isEndingRegistration && timeoutNanos == 0)) {
+    if (!isSessionTimeout(timeoutNanos)) {
       obsoleteCancelFlag.setValue(1);
     }
     if (timeoutNanos == 0 && inheritedTimeoutNanos != UNKNOWN) {
@@ -68,16 +72,23 @@ public final class DisconnectState {
 
   public void setRequested(@Nullable Boolean isRequested) {
     this.isRequested = isRequested;
+    if (Boolean.FALSE.equals(isRequested) && sessionFlag.getValue() != 0) {
+      // While the venue commits nothing, the Logon times out instead of being accepted.
+      awaitCommit(() -> {});
+    }
   }
 
   public void startSession(boolean cancelsOnDisconnect) {
-    sessionFlag.setValue(cancelsOnDisconnect ? 1 : 0);
     isRequested = null;
     hasSession = true;
     inheritedTimeoutNanos = 0;
     if (cancelsOnDisconnect) {
+      sessionFlag.setValue(1);
       obsoleteCancelFlag.setValue(0);
       upgradedSessionFlag.setValue(0);
+    } else if (sessionFlag.getValue() != 0) {
+      // Any failure before the release of the Logon's reply must cancel the orders.
+      awaitCommit(() -> sessionFlag.setValue(0));
     }
   }
 
@@ -86,13 +97,15 @@ public final class DisconnectState {
     boolean cancelsOnDisconnect = sessionFlag.getValue() != 0;
     sessionFlag.setValue(0);
     hasSession = false;
+    commitAction = null;
     return cancelsOnDisconnect;
   }
 
   /** Returns whether the venue must not cancel by the timeout now. */
   public boolean isLive() {
     return !pendingRequests.hasDisconnectCancel()
-        && (Boolean.TRUE.equals(isRequested) || (hasSession && sessionFlag.getValue() != 0));
+        && (Boolean.TRUE.equals(isRequested)
+            || (hasSession && (sessionFlag.getValue() != 0 || boundTimeoutNanos != 0)));
   }
 
   /** Returns the timeout with which the firm must be bound, if the log has {@code loggedNanos}. */
@@ -101,35 +114,60 @@ public final class DisconnectState {
       // The venue cancels by itself if the gateway cannot.
       return loggedNanos;
     }
-    boolean needsRegistration = isRequested == null ? sessionFlag.getValue() != 0 : isRequested;
+    boolean needsRegistration = Boolean.TRUE.equals(isRequested) || sessionFlag.getValue() != 0;
     return needsRegistration ? TIMEOUT.toNanos() : inheritedTimeoutNanos;
   }
 
   public void startBinding() {
-    boundTimeoutNanos = UNKNOWN;
-    isEndingRegistration |= Boolean.FALSE.equals(isRequested) && sessionFlag.getValue() != 0;
+    isBinding = true;
   }
 
   /** Records a final bind with {@code timeoutNanos}, after the steps through its fence. */
   public void confirmBinding(long timeoutNanos) {
     boundTimeoutNanos = timeoutNanos;
-    isEndingRegistration = false;
+    isBinding = false;
     if (inheritedTimeoutNanos == UNKNOWN) {
-      inheritedTimeoutNanos = isSessionTimeout(timeoutNanos) ? 0 : timeoutNanos;
+      // A lost gateway may have replaced another program's registration for a Logon, so even the
+      // timeout of a session ends only after that session's cancel.
+      boolean isCancelDue =
+          !isCancelObsolete()
+              && (sessionFlag.getValue() != 0 || pendingRequests.hasDisconnectCancel());
+      inheritedTimeoutNanos = isSessionTimeout(timeoutNanos) && isCancelDue ? 0 : timeoutNanos;
     }
     if (hasSession && sessionFlag.getValue() != 0) {
       obsoleteCancelFlag.setValue(0);
     }
   }
 
-  /** Returns whether the waiting Logon starts or ends a registration, and that is not final. */
+  /** Returns whether the waiting Logon changes the registration, and the venue has not answered. */
   public boolean isLogonUnconfirmed() {
     if (isRequested == null) {
       return false;
     }
     return isRequested
-        ? pendingRequests.hasDisconnectCancel() || boundTimeoutNanos != TIMEOUT.toNanos()
-        : sessionFlag.getValue() != 0 && boundTimeoutNanos != 0;
+        ? pendingRequests.hasDisconnectCancel()
+            || isBinding
+            || boundTimeoutNanos != TIMEOUT.toNanos()
+        : commitAction != null;
+  }
+
+  /** Returns whether a Logon that turns it off has not yet taken effect. */
+  public boolean isTurningOff() {
+    return commitAction != null;
+  }
+
+  private void awaitCommit(Runnable action) {
+    commitAction =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (equals(commitAction)) {
+              commitAction = null;
+              action.run();
+            }
+          }
+        };
+    commitExecutor.execute(commitAction);
   }
 
   private boolean isSessionTimeout(long timeoutNanos) {

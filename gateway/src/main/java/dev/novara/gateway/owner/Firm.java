@@ -73,6 +73,9 @@ public final class Firm implements SessionListener {
 
     /** Runs {@code action} once the steps that the gateway has read are reported. */
     void runAfterResults(Runnable action);
+
+    /** Runs {@code action} once a new commit is final, and the output before it is released. */
+    void runAfterCommit(Runnable action);
   }
 
   /** Loads the firm from {@code store}. Its requests and reports depend on no other clock. */
@@ -103,7 +106,7 @@ public final class Firm implements SessionListener {
             orders, pendingRequests, commands, upgradedOrders, reports, this::sendResultReport);
     notices = new ProvisionalNotices(store, firm, reports, session::sendReport);
     massStatus = new MassStatus(orders, reports, session::sendReport);
-    disconnectState = new DisconnectState(store, pendingRequests);
+    disconnectState = new DisconnectState(store, pendingRequests, venue::runAfterCommit);
     appliedStep = store.loadCounter("applied_step", 0);
     appliedPartCount = store.loadCounter("applied_part_count", 0);
   }
@@ -193,6 +196,11 @@ public final class Firm implements SessionListener {
     return areEarlierResultsReported && disconnectState.isLogonUnconfirmed()
         ? "cancel on disconnect (7001) cannot be changed: the venue has not confirmed it in time"
         : null;
+  }
+
+  @Override
+  public boolean isLogonTakingEffect() {
+    return disconnectState.isTurningOff();
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.novara.gateway.store.CommitCodec;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.protocol.NovaraException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.status.AtomicCounter;
@@ -32,6 +33,7 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
   private final ForeignOrderQuery foreignOrders;
   private final StepReporter reporter;
   private final AtomicCounter failureCount;
+  private final List<Runnable> nextCommitActions = new ArrayList<>();
 
   /** That of the log when the firm's state was last written. */
   private final Store.Counter incarnation;
@@ -117,6 +119,9 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
         commits.addRelease(connection.prepareFlush());
       }
     }
+    // As a task, an action follows the input of its cycle, which can end the connection.
+    nextCommitActions.forEach(action -> commits.addRelease(() -> reporter.addTask(0, action)));
+    nextCommitActions.clear();
     resultBudget = MIN_RESULTS_PER_COMMIT;
     firm.session.renewBudgets();
     return true;
@@ -134,6 +139,12 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
     } else {
       reporter.addTask(completeStep.getAsLong(), action);
     }
+  }
+
+  @Override
+  public void runAfterCommit(Runnable action) {
+    isCommitRequired = true;
+    nextCommitActions.add(action);
   }
 
   @Override

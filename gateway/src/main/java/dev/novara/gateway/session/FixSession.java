@@ -156,7 +156,7 @@ public final class FixSession {
         }
         continue;
       }
-      Message message = removeNextMessage(source);
+      Message message = listener.isLogonTakingEffect() ? null : removeNextMessage(source);
       if (message == null) {
         if (endOfInputReason != null || (source.isAborted() && !input.isEmpty())) {
           String reason = endOfInputReason == null ? "the connection failed" : endOfInputReason;

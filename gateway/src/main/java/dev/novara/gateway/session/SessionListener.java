@@ -17,6 +17,9 @@ public interface SessionListener {
   /** Returns why the waiting Logon must be refused once it has timed out, or null to wait on. */
   @Nullable String findLogonRefusal();
 
+  /** Returns whether further messages wait, because the last Logon has not yet taken effect. */
+  boolean isLogonTakingEffect();
+
   /** Returns whether orders would get {@code busy}, because of an earlier session's end. */
   boolean isCancelingEarlierOrders();
 

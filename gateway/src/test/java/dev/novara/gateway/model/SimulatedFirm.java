@@ -44,6 +44,7 @@ public final class SimulatedFirm {
   private int expectedNumber = 1;
   private int requestedNumber;
   private boolean isLoggedOn;
+  private int logonReplyCount;
 
   public SimulatedFirm(ModelVenue venue, int number) {
     this.venue = venue;
@@ -56,6 +57,10 @@ public final class SimulatedFirm {
 
   public boolean isLoggedOn() {
     return isLoggedOn;
+  }
+
+  public int getLogonReplyCount() {
+    return logonReplyCount;
   }
 
   public boolean isConnectedTo(ModelGateway candidate) {
@@ -136,9 +141,16 @@ public final class SimulatedFirm {
           messageNumber,
           message.isAdmin() ? "" : getValue(message, 11) + " " + getValue(message, 17));
     }
-    isLoggedOn |= type.equals("A");
+    if (type.equals("A")) {
+      isLoggedOn = true;
+      logonReplyCount++;
+    }
     if (type.equals("2") && !isResent) {
       resendMessages(Integer.parseInt(getValue(message, 7)));
+    }
+    if (type.equals("5")) {
+      // A Logout is valid after a gap too.
+      reports.add(message);
     }
     if (messageNumber > expectedNumber && expectedNumber > requestedNumber) {
       requestedNumber = messageNumber;
@@ -149,7 +161,7 @@ public final class SimulatedFirm {
       expectedNumber++;
       if (type.equals("1")) {
         send("35=0 112=" + getValue(message, 112));
-      } else if (message.isApp() || type.equals("3") || type.equals("5")) {
+      } else if (message.isApp() || type.equals("3")) {
         reports.add(message);
       }
     }

@@ -1,6 +1,7 @@
 package dev.novara.gateway.owner;
 
 import static dev.novara.gateway.FixMessages.formatTime;
+import static dev.novara.gateway.FixMessages.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.gateway.model.FixSimulation;
@@ -10,10 +11,15 @@ import dev.novara.gateway.orders.DisconnectState;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gateway's part of cancel on disconnect. */
@@ -22,6 +28,16 @@ final class CancelOnDisconnectTest {
   private static final String CANCEL_REPORT = "150=4 11=a 58=cancel_on_disconnect";
   private static final long TIMEOUT_NANOS = DisconnectState.TIMEOUT.toNanos();
   private static final long HOUR_NANOS = Duration.ofHours(1).toNanos();
+
+  /** A Logon within a session has taken its whole effect after this many ticks. */
+  private static final int LOGON_TICK_COUNT = 12;
+
+  enum Loss {
+    CONNECTION,
+    GATEWAY,
+    /** The firm logs on to another gateway at once. */
+    GATEWAY_BEFORE_LOGON
+  }
 
   private final FixSimulation simulation = new FixSimulation(1);
   private final ModelVenue venue = simulation.venue;
@@ -54,9 +70,10 @@ final class CancelOnDisconnectTest {
     assertThat(firm.isLoggedOn()).isFalse();
 
     venue.isFinalityStalled = false;
-    simulation.runUntil(() -> !firm.isConnected());
-    simulation.runFor(100);
-    assertThat(firm.isLoggedOn()).isFalse();
+    expectUnconfirmedLogout();
+    assertThat(firm.isConnected()).isFalse();
+    assertThat(firm.getLogonReplyCount()).isOne();
+    assertThat(venue.getTimeoutNanos(firm.number)).isZero();
     assertThat(venue.countSteps(OrderType.MASS_CANCEL)).isZero();
   }
 
@@ -66,6 +83,9 @@ final class CancelOnDisconnectTest {
     for (boolean isEnabled : List.of(true, false, true)) {
       firm.resetNumbers(isEnabled ? " 7001=Y" : "");
       simulation.runUntil(firm::isLoggedOn);
+      // A registration starts before the reply, and ends after it.
+      assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(TIMEOUT_NANOS);
+      simulation.runFor(10);
       assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(isEnabled ? TIMEOUT_NANOS : 0);
     }
     firm.disconnect();
@@ -74,7 +94,7 @@ final class CancelOnDisconnectTest {
   }
 
   @Test
-  void aRefusedLogonThatHasEndedTheRegistrationCancelsTheOrders() {
+  void aRefusedLogonThatTurnsItOffCancelsTheOrders() {
     enterFirstOrder();
     firm.resetNumbers(" 52=" + formatTime(-600));
     simulation.runUntil(() -> !firm.isConnected());
@@ -99,6 +119,86 @@ final class CancelOnDisconnectTest {
     venue.isFinalityStalled = false;
     simulation.runFor(1000);
     assertThat(firm.isConnected()).isFalse();
+    assertThat(firm.getLogonReplyCount()).isOne();
+    assertThat(venue.countOrders(firm.number)).isZero();
+    if (!disconnects) {
+      expectUnconfirmedLogout();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listLossCases")
+  void aLossDuringALogonThatTurnsItOffCancelsUnlessTheFirmHasTheReply(Loss loss, int tickCount) {
+    enterFirstOrder();
+    firm.resetNumbers("");
+    simulation.runFor(tickCount);
+    boolean hasReply = firm.isLoggedOn();
+    if (loss == Loss.CONNECTION) {
+      firm.disconnect();
+    } else {
+      simulation.restartGateway(0);
+    }
+    if (loss == Loss.GATEWAY_BEFORE_LOGON) {
+      simulation.logOn(firm, 1, " 141=Y");
+    }
+    simulation.runFor(4000);
+
+    assertThat(venue.getTimeoutNanos(firm.number)).isZero();
+    if (!hasReply) {
+      assertThat(venue.countOrders(firm.number)).isZero();
+    } else if (loss == Loss.CONNECTION || tickCount == LOGON_TICK_COUNT) {
+      assertThat(venue.countOrders(firm.number)).isOne();
+    }
+    assertThat(hasReply || tickCount < LOGON_TICK_COUNT).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"35=5", ORDER + "11=b"})
+  void aMessageThatFollowsALogonThatTurnsItOffIsNotCoveredByIt(String fields) {
+    enterFirstOrder();
+    firm.resetNumbers("");
+    firm.send(fields);
+    simulation.runUntil(() -> !firm.isConnected() || venue.countOrders(firm.number) == 2);
+    long orderCount = venue.countOrders(firm.number);
+    if (firm.isConnected()) {
+      simulation.restartGateway(0);
+    }
+    simulation.runFor(4000);
+    assertThat(venue.countOrders(firm.number)).isEqualTo(orderCount).isPositive();
+  }
+
+  @Test
+  void aSessionKeepsItsRegistrationAliveUntilItHasEndedIt() {
+    enterFirstOrder();
+    firm.resetNumbers("");
+    simulation.runUntil(firm::isLoggedOn);
+    venue.closeLink(simulation.gateways[0]);
+    venue.isFinalityStalled = true;
+    simulation.gateways[0].isFeedStalled = true;
+    simulation.runFor(4000);
+    venue.isFinalityStalled = false;
+    simulation.gateways[0].isFeedStalled = false;
+    simulation.runFor(100);
+    assertThat(venue.getTimeoutNanos(firm.number)).isZero();
+    assertThat(venue.countOrders(firm.number)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusedLogonAfterTheLossOfAGatewayEndsNoRegistration(boolean hasLostEarlierSession) {
+    if (hasLostEarlierSession) {
+      enterFirstOrder();
+      simulation.restartGateway(0);
+    }
+    takeOverFirm(HOUR_NANOS);
+    firm.connect(simulation.gateways[0], " 141=Y 7001=Y");
+    simulation.runUntil(() -> venue.getTimeoutNanos(firm.number) == TIMEOUT_NANOS);
+    simulation.restartGateway(0);
+
+    firm.connect(simulation.gateways[1], " 108=0");
+    simulation.expectReports(firm, "35=5");
+    assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(TIMEOUT_NANOS);
+    simulation.runFor(4000);
     assertThat(venue.countOrders(firm.number)).isZero();
   }
 
@@ -215,6 +315,7 @@ final class CancelOnDisconnectTest {
     takeOverFirm(HOUR_NANOS);
     firm.connect(simulation.gateways[0], " 7001=Y" + fields);
     simulation.runUntil(() -> !firm.isConnected());
+    simulation.expectReports(firm, "35=5");
     simulation.runFor(4000);
     assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(HOUR_NANOS);
     assertThat(venue.countOrders(firm.number)).isOne();
@@ -252,6 +353,20 @@ final class CancelOnDisconnectTest {
     simulation.runFor(3500);
     assertThat(venue.countOrders(firm.number)).isZero();
     simulation.logOn(firm, 1, "");
+  }
+
+  static Stream<Arguments> listLossCases() {
+    return Arrays.stream(Loss.values())
+        .flatMap(
+            loss ->
+                IntStream.rangeClosed(0, LOGON_TICK_COUNT)
+                    .mapToObj(tickCount -> Arguments.of(loss, tickCount)));
+  }
+
+  private void expectUnconfirmedLogout() {
+    simulation.runUntil(() -> !firm.reports.isEmpty());
+    assertThat(getValue(firm.reports.element(), 58)).contains("7001", "has not confirmed");
+    simulation.expectReports(firm, "35=5");
   }
 
   private void enterFirstOrder() {
