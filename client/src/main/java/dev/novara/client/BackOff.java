@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Says when to try again after BUSY or a refused offer. It never blocks and allocates nothing.
@@ -25,11 +26,16 @@ public final class BackOff {
 
   /** Postpones the next attempt. */
   public void onFailure(long nowNanos) {
+    onFailure(nowNanos, ThreadLocalRandom.current());
+  }
+
+  /** Postpones the next attempt by a delay that depends only on {@code random}. */
+  public void onFailure(long nowNanos, RandomGenerator random) {
     if (immediateRetryCount < IMMEDIATE_RETRY_COUNT) {
       immediateRetryCount++;
     } else {
       delayNanos = Math.clamp(2 * delayNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
-      dueNanos = nowNanos + delayNanos - ThreadLocalRandom.current().nextLong(delayNanos / 2);
+      dueNanos = nowNanos + delayNanos - random.nextLong(delayNanos / 2);
     }
   }
 

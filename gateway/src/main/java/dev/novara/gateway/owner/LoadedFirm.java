@@ -10,6 +10,7 @@ import dev.novara.gateway.transport.Connection;
 import dev.novara.protocol.NovaraException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.status.AtomicCounter;
 
@@ -57,7 +58,9 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
     }
     failureCount = context.counters().getCounter("fix_busy_requests_total");
     commits = new CommitQueue(store, writerId, cache.getCommitCount(), codec);
-    sender = new RequestSender(context.finalityBoundNanos(), context.clock(), this);
+    sender =
+        new RequestSender(
+            context.finalityBoundNanos(), context.clock(), new SplittableRandom(writerId), this);
     firm = new Firm(store, number, context.instrument(), context.clock(), context.utcClock(), this);
     firm.pendingRequests.getRequests().forEach(sender::addOpenRequest);
     incarnation = store.loadCounter("incarnation", follower.getIncarnation());

@@ -1,5 +1,6 @@
 package dev.novara.gateway.owner;
 
+import dev.novara.client.BackOff;
 import dev.novara.gateway.orders.Command;
 import dev.novara.gateway.orders.DisconnectState;
 import dev.novara.gateway.orders.LaneRequest;
@@ -8,11 +9,13 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Queues one firm's requests, and offers them in batches. A batch follows the responses to the last
- * one, so that a request can be repeated after BUSY under the same id.
+ * one, so that a request can be repeated after BUSY under the same id. Batches that are all BUSY
+ * are repeated with growing delays.
  */
 final class RequestScheduler {
   static final int MAX_BATCH_SIZE = 64;
@@ -37,6 +40,8 @@ final class RequestScheduler {
   /** The requests of the batch that got BUSY, and that no later one has passed. */
   private final ArrayDeque<QueuedRequest> busyRequests = new ArrayDeque<>();
 
+  private final BackOff backOff = new BackOff();
+  private final RandomGenerator random;
   private boolean isBatchApplied;
   private int busyCount;
 
@@ -57,7 +62,8 @@ final class RequestScheduler {
   }
 
   /** {@code failureSink} gets each request that was not applied within {@code timeoutNanos}. */
-  RequestScheduler(long timeoutNanos, Consumer<LaneRequest> failureSink) {
+  RequestScheduler(long timeoutNanos, RandomGenerator random, Consumer<LaneRequest> failureSink) {
+    this.random = random;
     this.timeoutNanos = timeoutNanos;
     this.failureSink = failureSink;
   }
@@ -115,6 +121,11 @@ final class RequestScheduler {
       return;
     }
     failOrdersBeforeCancel();
+    if (requests.isEmpty()) {
+      resetBackOff();
+    } else if (!backOff.isDue(nowNanos)) {
+      return;
+    }
     isBatchApplied = false;
     while (!requests.isEmpty()
         && offeredRequests.size() < MAX_BATCH_SIZE
@@ -125,7 +136,7 @@ final class RequestScheduler {
   }
 
   /** Takes the first response to the oldest unanswered request. */
-  void handleResponse(boolean isBusy) {
+  void handleResponse(boolean isBusy, long nowNanos) {
     QueuedRequest answered = offeredRequests.removeFirst();
     if (isBusy) {
       busyRequests.add(answered);
@@ -134,13 +145,30 @@ final class RequestScheduler {
       busyRequests.forEach(passed -> failureSink.accept(passed.request));
       busyRequests.clear();
       isBatchApplied = true;
+      resetBackOff();
       retryCount = answered.request.id() == lastAppliedId ? retryCount + 1 : 0;
       lastAppliedId = answered.request.id();
     }
     if (offeredRequests.isEmpty()) {
-      busyCount = isBatchApplied ? 0 : busyCount + 1;
       busyRequests.reversed().forEach(requests::addFirst);
       busyRequests.clear();
+      if (!isBatchApplied) {
+        postponeBatch(nowNanos);
+      }
+    }
+  }
+
+  /** Makes the next batch due at once. */
+  void resetBackOff() {
+    backOff.onSuccess();
+    busyCount = 0;
+  }
+
+  private void postponeBatch(long nowNanos) {
+    busyCount++;
+    // After a delay a mass cancel's code is not in the sequencer's caches, so it loses its round.
+    if (!requests.getFirst().request.isCancel() || busyCount % 2 == 0) {
+      backOff.onFailure(nowNanos, random);
     }
   }
 
@@ -184,7 +212,7 @@ final class RequestScheduler {
       while (!requests.getFirst().request.isCancel()) {
         failureSink.accept(requests.removeFirst().request);
       }
-      busyCount = 0;
+      resetBackOff();
     }
   }
 

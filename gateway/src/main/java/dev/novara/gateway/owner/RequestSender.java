@@ -11,6 +11,7 @@ import dev.novara.protocol.ingress.IngressMessages;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +43,14 @@ final class RequestSender {
   /** The requests that may have been applied, and whose step has not been reported. */
   private final Map<Long, LaneRequest> openRequests = new LinkedHashMap<>();
 
-  RequestSender(long finalityBoundNanos, NanoClock clock, Listener listener) {
+  RequestSender(
+      long finalityBoundNanos, NanoClock clock, RandomGenerator random, Listener listener) {
     this.clock = clock;
     this.listener = listener;
     cancelSlackNanos = Math.clamp(finalityBoundNanos, 1, Integer.MAX_VALUE);
     scheduler =
-        new RequestScheduler(BUSY_TIMEOUT_FINALITY_BOUNDS * finalityBoundNanos, this::failRequest);
+        new RequestScheduler(
+            BUSY_TIMEOUT_FINALITY_BOUNDS * finalityBoundNanos, random, this::failRequest);
   }
 
   /** Adds a request that an earlier owner may have sent. */
@@ -88,7 +91,7 @@ final class RequestSender {
    * Takes the first response to the oldest unanswered request. A {@code resultCode} of 0 is BUSY.
    */
   void handleResponse(long id, int resultCode, long step) {
-    scheduler.handleResponse(resultCode == 0);
+    scheduler.handleResponse(resultCode == 0, clock.nanoTime());
     LaneRequest request = openRequests.get(id);
     if (request == null) {
       return;
@@ -116,8 +119,9 @@ final class RequestSender {
   /** Repeats or fails what earlier bindings have sent. Their steps must all be reported. */
   void resolveOpenRequests() {
     for (LaneRequest request; (request = scheduler.findOfferedRequest()) != null; ) {
-      scheduler.handleResponse(openRequests.remove(request.id()) != null);
+      scheduler.handleResponse(openRequests.remove(request.id()) != null, clock.nanoTime());
     }
+    scheduler.resetBackOff();
     openRequests.values().forEach(open -> scheduler.handleRevocation(open, clock.nanoTime()));
     openRequests.clear();
   }

@@ -9,6 +9,7 @@ import dev.novara.gateway.orders.DisconnectState;
 import dev.novara.gateway.orders.LaneRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 final class RequestSchedulerTest {
@@ -18,8 +19,7 @@ final class RequestSchedulerTest {
   private final List<LaneRequest> offeredRequests = new ArrayList<>();
   private final List<Long> appliedIds = new ArrayList<>();
   private final List<Long> failedIds = new ArrayList<>();
-  private RequestScheduler scheduler =
-      new RequestScheduler(TIMEOUT_NANOS, request -> failedIds.add(request.id()));
+  private RequestScheduler scheduler = createScheduler(TIMEOUT_NANOS);
   private long nowNanos;
 
   @Test
@@ -37,6 +37,38 @@ final class RequestSchedulerTest {
     runPenalizedLane(20 * POLL_NANOS);
     assertThat(appliedIds).containsExactly(3L, 5L);
     assertThat(failedIds).containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void aBusyOrderIsRepeatedWithGrowingDelaysThatTheNextOrderDoesNotInherit() throws Exception {
+    addRequest(1, RequestType.LIMIT, nowNanos);
+    assertThat(runPenalizedLane(4 * POLL_NANOS)).isEqualTo(4);
+    assertThat(runPenalizedLane(TIMEOUT_NANOS)).isBetween(10, 16);
+    assertThat(failedIds).containsExactly(1L);
+    addRequest(2, RequestType.LIMIT, nowNanos);
+    assertThat(runPenalizedLane(4 * POLL_NANOS)).isEqualTo(4);
+  }
+
+  @Test
+  void aCancelIsRepeatedAtOnceAfterEachDelay() throws Exception {
+    addRequest(1, RequestType.MASS_CANCEL, nowNanos);
+    int offerCount = 0;
+    for (long lastOfferNanos = 0;
+        appliedIds.isEmpty() && failedIds.isEmpty();
+        nowNanos += POLL_NANOS) {
+      scheduler.offerRequests(offeredRequests::add, nowNanos);
+      if (offeredRequests.size() > offerCount) {
+        offerCount++;
+        boolean isApplied = nowNanos > TIMEOUT_NANOS && nowNanos - lastOfferNanos == POLL_NANOS;
+        scheduler.handleResponse(!isApplied, nowNanos);
+        lastOfferNanos = nowNanos;
+        if (isApplied) {
+          appliedIds.add(1L);
+        }
+      }
+    }
+    assertThat(appliedIds).containsExactly(1L);
+    assertThat(offerCount).isLessThan(50);
   }
 
   @Test
@@ -66,9 +98,9 @@ final class RequestSchedulerTest {
         .forEach(request -> scheduler.addRequest(request, nowNanos, nowNanos));
     for (boolean isBusy : List.of(true, false)) {
       scheduler.offerRequests(offeredRequests::add, nowNanos);
-      scheduler.handleResponse(isBusy);
+      scheduler.handleResponse(isBusy, nowNanos);
       scheduler.offerRequests(offeredRequests::add, nowNanos);
-      scheduler.handleResponse(isBusy);
+      scheduler.handleResponse(isBusy, nowNanos);
     }
     scheduler.offerRequests(offeredRequests::add, nowNanos);
     assertThat(offeredRequests).containsExactly(first, earlierCancel, first, earlierCancel, cancel);
@@ -109,8 +141,7 @@ final class RequestSchedulerTest {
 
   @Test
   void theOrdersOfAnEndedSessionExpireBeforeItsRegistration() throws Exception {
-    scheduler =
-        new RequestScheduler(Command.MAX_AGE.toNanos(), request -> failedIds.add(request.id()));
+    scheduler = createScheduler(Command.MAX_AGE.toNanos());
     addRequest(1, RequestType.LIMIT, nowNanos);
     addRequest(2, RequestType.LIMIT, nowNanos);
     scheduler.offerRequests(offeredRequests::add, nowNanos);
@@ -121,8 +152,8 @@ final class RequestSchedulerTest {
     scheduler.addRequest(cancel, nowNanos, nowNanos);
 
     nowNanos += DisconnectState.TIMEOUT.toNanos();
-    scheduler.handleResponse(true);
-    scheduler.handleResponse(true);
+    scheduler.handleResponse(true, nowNanos);
+    scheduler.handleResponse(true, nowNanos);
     scheduler.offerRequests(offeredRequests::add, nowNanos);
 
     assertThat(offeredRequests).containsExactly(cancel);
@@ -136,17 +167,24 @@ final class RequestSchedulerTest {
     return request;
   }
 
-  /** The lane applies cancels, and answers all other requests BUSY. */
-  private void runPenalizedLane(long durationNanos) {
+  /** The lane applies cancels, and answers all other requests BUSY. Returns the offer count. */
+  private int runPenalizedLane(long durationNanos) {
+    int offerCount = 0;
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += POLL_NANOS) {
       scheduler.offerRequests(offeredRequests::add, nowNanos);
-      while (!offeredRequests.isEmpty()) {
+      for (; !offeredRequests.isEmpty(); offerCount++) {
         LaneRequest request = offeredRequests.removeFirst();
-        scheduler.handleResponse(!request.isCancel());
+        scheduler.handleResponse(!request.isCancel(), nowNanos);
         if (request.isCancel()) {
           appliedIds.add(request.id());
         }
       }
     }
+    return offerCount;
+  }
+
+  private RequestScheduler createScheduler(long timeoutNanos) {
+    return new RequestScheduler(
+        timeoutNanos, new SplittableRandom(1), request -> failedIds.add(request.id()));
   }
 }
