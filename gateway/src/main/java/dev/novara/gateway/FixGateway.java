@@ -113,7 +113,7 @@ final class FixGateway implements AutoCloseable {
                         1L << config.venue().getLane(firm),
                         FeedFilter.OWN_LANE,
                         queries),
-                createInstrument()));
+                (firm, minStep) -> getAgent(firm).postTickSizeQuery(firm, minStep)));
     for (SessionAgent agent : Set.copyOf(agentsByLane.values())) {
       threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
     }
@@ -141,15 +141,15 @@ final class FixGateway implements AutoCloseable {
     CloseHelper.closeAll(acceptor, threads, cache);
   }
 
-  private Instrument createInstrument() {
-    return new Instrument(gateway.symbol(), gateway.currency(), gateway.tickSize());
+  private SessionAgent getAgent(int firm) {
+    return Objects.requireNonNull(agentsByLane.get(config.venue().getLane(firm)));
   }
 
   private SessionContext createContext(FirmLink link, FinalLog log, Counters counters) {
     return new SessionContext(
         link,
         log,
-        createInstrument(),
+        new Instrument(gateway.symbol(), gateway.currency(), gateway.tickSize()),
         config.finalityBoundNanos(),
         SystemNanoClock.INSTANCE,
         HighResolutionClock::epochMicros,
@@ -160,7 +160,7 @@ final class FixGateway implements AutoCloseable {
   /** The firms' cancels on disconnect and expiries must not wait for their Logons. */
   private void endImport(Set<Integer> firms) {
     for (int firm : firms) {
-      Objects.requireNonNull(agentsByLane.get(config.venue().getLane(firm))).postRecovery(firm);
+      getAgent(firm).postRecovery(firm);
     }
     acceptor.start();
   }

@@ -90,8 +90,7 @@ public final class InProcessFirm implements Firm.Venue, AutoCloseable {
     store = new Store(lane.getFirm(NUMBER));
     try {
       firm = new Firm(store, NUMBER, instrument, () -> nowNanos, utcClock, this);
-      firm.tickSizes.applyConfiguredSize(
-          firm.pendingRequests.getNextId(), !firm.orders.getOpenOrders().isEmpty());
+      firm.tickSizes.applyConfiguredSize(!firm.orders.getOpenOrders().isEmpty());
       lastStep = firm.getAppliedStep();
     } catch (RuntimeException exception) {
       cacheDirectory.close();

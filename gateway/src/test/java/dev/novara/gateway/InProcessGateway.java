@@ -50,7 +50,7 @@ public final class InProcessGateway implements Agent, AutoCloseable {
             passwords,
             Map.of(0, gateway.agent),
             1,
-            new DropCopyServer(_ -> gateway.createLog(), InProcessFirm.INSTRUMENT));
+            new DropCopyServer(_ -> gateway.createLog(), gateway.agent::postTickSizeQuery));
     acceptor.start();
     threads.start(this, new SleepingIdleStrategy(100_000), CpuAffinity.UNPINNED);
   }

@@ -47,6 +47,7 @@ public final class CacheFollower implements AutoCloseable {
   private @Nullable CompletableFuture<FinalLog.Start> startQuery;
   private @Nullable String failure;
   private boolean hasLostSteps;
+  private boolean isLogWithoutRecords;
   private long retryNanos;
   private long writeNanos;
   private long currentNanos;
@@ -92,6 +93,11 @@ public final class CacheFollower implements AutoCloseable {
   /** Returns whether the caches have had all final steps within the last second. */
   public boolean isCurrent() {
     return reader != null && clock.nanoTime() - currentNanos < MAX_AGE_NANOS;
+  }
+
+  /** Returns whether the caches have every FIX session through {@code step}, or none exists. */
+  public boolean hasSessionsThrough(int firm, long step) {
+    return getCompleteStep(firm) >= step || isLogWithoutRecords;
   }
 
   /** Returns the count of lanes that get no steps because of a failure. */
@@ -165,10 +171,12 @@ public final class CacheFollower implements AutoCloseable {
     startQuery = null;
     retryNanos = clock.nanoTime() + RETRY_INTERVAL_NANOS;
     setFailure(query.isCompletedExceptionally() ? query.exceptionNow().getMessage() : null);
-    if (query.isCompletedExceptionally()
-        || !(hasSessions
-            || query.resultNow().mayHaveRecords()
-            || emptyLanes.size() < lanes.size())) {
+    if (query.isCompletedExceptionally()) {
+      return false;
+    }
+    isLogWithoutRecords =
+        !hasSessions && !query.resultNow().mayHaveRecords() && emptyLanes.size() == lanes.size();
+    if (isLogWithoutRecords) {
       return false;
     }
     hasLostSteps = false;

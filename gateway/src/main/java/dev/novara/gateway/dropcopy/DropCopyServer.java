@@ -1,7 +1,6 @@
 package dev.novara.gateway.dropcopy;
 
 import dev.novara.gateway.log.FinalLog;
-import dev.novara.gateway.orders.Instrument;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.SessionHandler;
@@ -26,15 +25,15 @@ public final class DropCopyServer implements SessionHandler {
   private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final IntFunction<FinalLog> logFactory;
-  private final Instrument instrument;
+  private final TickSizeSource tickSizes;
   private final Semaphore sessionPermits = new Semaphore(MAX_SESSION_COUNT);
   private final Map<Connection, Queue<Message>> inputs = new ConcurrentHashMap<>();
   private volatile boolean isStopping;
 
   /** {@code logFactory} opens the log of a firm. */
-  public DropCopyServer(IntFunction<FinalLog> logFactory, Instrument instrument) {
+  public DropCopyServer(IntFunction<FinalLog> logFactory, TickSizeSource tickSizes) {
     this.logFactory = logFactory;
-    this.instrument = instrument;
+    this.tickSizes = tickSizes;
   }
 
   @Override
@@ -70,7 +69,7 @@ public final class DropCopyServer implements SessionHandler {
             logon,
             connection,
             logFactory.apply(logon.firm()),
-            instrument,
+            tickSizes,
             SystemNanoClock.INSTANCE,
             HighResolutionClock::epochMicros)) {
       if (!hasPermit) {

@@ -3,7 +3,7 @@ package dev.novara.gateway.dropcopy;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.gateway.log.FinalLog;
-import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.orders.TickSizes;
 import dev.novara.gateway.session.HeartbeatTimer;
 import dev.novara.gateway.session.MessageFields;
 import dev.novara.gateway.session.Tags;
@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 import quickfix.FixVersions;
 import quickfix.Message;
 import quickfix.field.*;
@@ -30,31 +31,42 @@ import quickfix.field.*;
 public final class DropCopySession implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(DropCopySession.class.getName());
   private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long CACHE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int MAX_ECHOED_LENGTH = 128;
 
   private final Logon logon;
   private final Connection connection;
   private final FinalLog log;
-  private final TradeReports reports;
+  private final TickSizeSource tickSizeSource;
+  private final NanoClock clock;
+  private final long startNanos;
   private final HeartbeatTimer timer;
   private final EpochMicroClock utcClock;
   private final CompletableFuture<Long> finalStepQuery;
   private int nextNumber = 1;
-  private boolean isLoggedOn;
+  private long firstStep;
+
+  /** It starts once the Logon is valid. */
+  private @Nullable CompletableFuture<TickSizes> tickSizeQuery;
+
+  /** It is null until the Logon is answered. */
+  private @Nullable TradeReports reports;
 
   /** It closes {@code log}, which has the firm's lane. */
   public DropCopySession(
       Logon logon,
       Connection connection,
       FinalLog log,
-      Instrument instrument,
+      TickSizeSource tickSizeSource,
       NanoClock clock,
       EpochMicroClock utcClock) {
     this.logon = logon;
     this.connection = connection;
     this.log = log;
     this.utcClock = utcClock;
-    reports = new TradeReports(logon.firm(), instrument);
+    this.tickSizeSource = tickSizeSource;
+    this.clock = clock;
+    startNanos = clock.nanoTime();
     timer = new HeartbeatTimer(clock);
     finalStepQuery = log.findFinalStep();
   }
@@ -65,18 +77,20 @@ public final class DropCopySession implements AutoCloseable {
 
   /** The firm's messages wait until then. */
   public boolean isLoggedOn() {
-    return isLoggedOn;
+    return reports != null;
   }
 
   /** Waits briefly for trades, and sends what is due. Returns false if it could not wait. */
   public boolean poll() {
-    boolean canWait = isLoggedOn && !connection.isCongested();
+    boolean canWait = isLoggedOn() && !connection.isCongested();
     try {
-      if (!isLoggedOn && finalStepQuery.isDone()) {
-        answerLogon();
-      } else if (isLoggedOn) {
-        sendReports();
+      if (reports != null) {
+        sendReports(reports);
         checkTimers();
+      } else if (tickSizeQuery != null) {
+        continueLogon(tickSizeQuery);
+      } else if (finalStepQuery.isDone()) {
+        checkLogon();
       }
     } catch (FeedException | HistoryDivergedException exception) {
       logOut(String.valueOf(exception.getMessage()));
@@ -125,15 +139,18 @@ public final class DropCopySession implements AutoCloseable {
   @Override
   public void close() {
     finalStepQuery.cancel(false);
+    if (tickSizeQuery != null) {
+      tickSizeQuery.cancel(false);
+    }
     log.close();
     connection.disconnect();
     connection.prepareFlush().run();
   }
 
-  private void answerLogon() {
+  private void checkLogon() {
     Message request = logon.message();
-    long intervalSeconds = parseNumber(request, HeartBtInt.FIELD, -1);
-    long requestedStep = parseNumber(request, Tags.FIRST_STEP, 0);
+    int intervalSeconds = MessageFields.parseNumber(request, HeartBtInt.FIELD);
+    long requestedStep = parseFirstStep(request);
     if (finalStepQuery.isCompletedExceptionally()) {
       logOut("the replicas do not answer");
     } else if (!MessageFields.isSet(request, ResetSeqNumFlag.FIELD)) {
@@ -144,14 +161,24 @@ public final class DropCopySession implements AutoCloseable {
       logOut(
           "tag %d must be from 0 to %d".formatted(Tags.FIRST_STEP, finalStepQuery.resultNow() + 1));
     } else {
-      startSession(
-          (int) intervalSeconds,
-          requestedStep == 0 ? finalStepQuery.resultNow() + 1 : requestedStep);
+      long finalStep = finalStepQuery.resultNow();
+      firstStep = requestedStep == 0 ? finalStep + 1 : requestedStep;
+      tickSizeQuery =
+          tickSizeSource.findTickSizes(logon.firm(), firstStep > finalStep ? -1 : finalStep);
     }
   }
 
-  private void startSession(int intervalSeconds, long firstStep) {
-    isLoggedOn = true;
+  private void continueLogon(CompletableFuture<TickSizes> query) {
+    if (query.isDone()) {
+      startSession(query.resultNow());
+    } else if (clock.nanoTime() - startNanos >= CACHE_TIMEOUT_NANOS) {
+      logOut("the gateway's cache, which has the tick sizes of earlier trades, is behind the log");
+    }
+  }
+
+  private void startSession(TickSizes tickSizes) {
+    int intervalSeconds = MessageFields.parseNumber(logon.message(), HeartBtInt.FIELD);
+    reports = new TradeReports(logon.firm(), tickSizes);
     timer.start(intervalSeconds);
     log.subscribe(firstStep, reports);
     Message reply = createMessage(MsgType.LOGON);
@@ -165,10 +192,10 @@ public final class DropCopySession implements AutoCloseable {
   }
 
   /** The trades of a firm that does not read stay on the replicas. */
-  private void sendReports() {
+  private void sendReports(TradeReports source) {
     boolean hasPolled = false;
     while (!connection.isCongested()) {
-      Message report = reports.pollReport();
+      Message report = source.pollReport();
       if (report != null) {
         sendMessage(report);
       } else if (hasPolled) {
@@ -217,10 +244,10 @@ public final class DropCopySession implements AutoCloseable {
     return message;
   }
 
-  /** Returns -1 for a value that is no number. */
-  private static long parseNumber(Message message, int tag, long defaultValue) {
+  /** Returns 0 without the tag, and -1 for a value that is no number. */
+  private static long parseFirstStep(Message logon) {
     try {
-      return message.getOptionalString(tag).map(Long::parseLong).orElse(defaultValue);
+      return logon.getOptionalString(Tags.FIRST_STEP).map(Long::parseLong).orElse(0L);
     } catch (NumberFormatException _) {
       return -1;
     }

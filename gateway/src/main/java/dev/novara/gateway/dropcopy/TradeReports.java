@@ -2,6 +2,7 @@ package dev.novara.gateway.dropcopy;
 
 import dev.novara.client.feed.FeedListener;
 import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.orders.TickSizes;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.feed.FeedEvent;
@@ -20,12 +21,12 @@ import quickfix.field.*;
 /** Turns each of one firm's sides of a trade into a TradeCaptureReport. */
 final class TradeReports implements FeedListener {
   private final int firm;
-  private final Instrument instrument;
+  private final TickSizes tickSizes;
   private final Queue<Message> reports = new ArrayDeque<>();
 
-  TradeReports(int firm, Instrument instrument) {
+  TradeReports(int firm, TickSizes tickSizes) {
     this.firm = firm;
-    this.instrument = instrument;
+    this.tickSizes = tickSizes;
   }
 
   @Nullable Message pollReport() {
@@ -52,6 +53,7 @@ final class TradeReports implements FeedListener {
     var time =
         LocalDateTime.ofInstant(
             Instant.EPOCH.plus(event.getTimeMicros(), ChronoUnit.MICROS), ZoneOffset.UTC);
+    Instrument instrument = tickSizes.getInstrument(orderId);
     var report = new Message();
     report.getHeader().setString(MsgType.FIELD, MsgType.TRADE_CAPTURE_REPORT);
     report.setString(TradeReportID.FIELD, tradeId + "-" + role);

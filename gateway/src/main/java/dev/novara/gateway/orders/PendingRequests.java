@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.concurrent.EpochMicroClock;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class PendingRequests {
   /** A firm with this many requests that are not final gets BUSY for further orders. */
   public static final int MAX_COUNT = 4096;
+
+  private static final String NEXT_ID_NAME = "next_id";
 
   private final Store store;
   private final int firm;
@@ -40,10 +43,15 @@ public final class PendingRequests {
     this.firm = firm;
     this.orders = orders;
     this.requestSink = requestSink;
-    nextId = store.loadCounter("next_id", 0);
+    nextId = store.loadCounter(NEXT_ID_NAME, 0);
     // Ids that continue at the time in microseconds exceed those of steps that a restore has lost.
     skipIds(utcClock.microTime());
     store.listValues(Table.PENDING_REQUEST, LaneRequest.class).forEach(this::indexRequest);
+  }
+
+  /** Returns the stored {@link #getNextId}, or 0, and changes nothing. */
+  static long readNextId(Store store) {
+    return Objects.requireNonNullElse(store.findValue(Table.COUNTER, NEXT_ID_NAME, Long.class), 0L);
   }
 
   public Collection<LaneRequest> getRequests() {

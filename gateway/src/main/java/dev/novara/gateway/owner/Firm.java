@@ -90,6 +90,7 @@ public final class Firm implements SessionListener {
     sessionStore = new SessionStore(store);
     session = new FixSession(sessionStore, firm, instrument, clock, utcClock, this);
     orders = new OrderTable(store);
+    tickSizes = new TickSizes(store, instrument);
     pendingRequests =
         new PendingRequests(
             store,
@@ -97,7 +98,6 @@ public final class Firm implements SessionListener {
             orders,
             utcClock,
             request -> venue.submitRequest(request, commandAgeNanos));
-    tickSizes = new TickSizes(store, instrument);
     var reports = new Reports(tickSizes::getInstrument, utcClock);
     commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
     upgradedOrders = new UpgradedOrders(store, orders, sessionStore, commands::submitCancel);
@@ -170,7 +170,7 @@ public final class Firm implements SessionListener {
    * @throws NovaraException if the tick size has changed, and the firm has open orders
    */
   public void endRecovery() {
-    tickSizes.applyConfiguredSize(pendingRequests.getNextId(), !orders.getOpenOrders().isEmpty());
+    tickSizes.applyConfiguredSize(!orders.getOpenOrders().isEmpty());
     sessionStore.endPossibleResends();
     notices.revokeOpenNotices();
     onLogout();

@@ -3,16 +3,20 @@ package dev.novara.gateway.owner;
 import dev.novara.cluster.launch.CounterNames;
 import dev.novara.gateway.cache.CacheFollower;
 import dev.novara.gateway.cache.LaneCache;
+import dev.novara.gateway.orders.TickSizes;
 import dev.novara.gateway.store.Commit;
 import dev.novara.gateway.store.CommitCodec;
+import dev.novara.gateway.store.Store;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.SessionHandler;
 import dev.novara.platform.process.Counters;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,6 +41,7 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
   private final CommitCodec codec = new CommitCodec();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Map<Integer, FirmOwner> owners = new HashMap<>();
+  private final List<TickSizeQuery> tickSizeQueries = new ArrayList<>();
   private final AtomicCounter cycleCount;
   private final AtomicCounter connectionCount;
   private final InputShare input;
@@ -47,6 +52,8 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
   private long timerNanos;
   private long waitNanos;
   private boolean isAwaitingLog;
+
+  private record TickSizeQuery(int firm, long minStep, CompletableFuture<TickSizes> result) {}
 
   /** See {@link CacheFollower} for {@code acceptsDataLoss}. */
   public SessionAgent(
@@ -83,6 +90,13 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
     postTask(() -> getOrCreateOwner(firm).requestRecovery());
   }
 
+  /** Finds the tick sizes of {@code firm}, once the cache has {@code minStep}, which may be -1. */
+  public CompletableFuture<TickSizes> postTickSizeQuery(int firm, long minStep) {
+    var query = new TickSizeQuery(firm, minStep, new CompletableFuture<>());
+    postTask(() -> tickSizeQueries.add(query));
+    return query.result;
+  }
+
   @Override
   public void postShutdown() {
     postTask(() -> owners.values().forEach(owner -> owner.logOut("the gateway is stopping")));
@@ -117,6 +131,7 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
       timerNanos = context.clock().nanoTime() + TIMER_INTERVAL_NANOS;
       owners.values().stream().filter(owner -> !owner.isEnded()).forEach(FirmOwner::checkTimers);
     }
+    tickSizeQueries.removeIf(this::tryAnswerQuery);
     pollOwners();
     return workCount;
   }
@@ -169,6 +184,14 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
     reportedConnectionCount = count;
     failedLaneCount.getAndAdd(follower.getFailedLaneCount() - reportedFailedLaneCount);
     reportedFailedLaneCount = follower.getFailedLaneCount();
+  }
+
+  private boolean tryAnswerQuery(TickSizeQuery query) {
+    if (follower.hasSessionsThrough(query.firm, query.minStep)) {
+      query.result.complete(
+          new TickSizes(new Store(follower.getFirm(query.firm)), context.instrument()));
+    }
+    return query.result.isDone();
   }
 
   private FirmOwner getOrCreateOwner(int firm) {

@@ -6,16 +6,18 @@ import static dev.novara.gateway.FixMessages.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.gateway.FixMessages;
-import dev.novara.gateway.InProcessFirm;
 import dev.novara.gateway.model.FixSimulation;
+import dev.novara.gateway.model.ModelGateway;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.MessageReader;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +48,7 @@ final class DropCopySessionTest {
     Message execution = firm.reports.remove();
 
     Message report =
-        expectMessages("35=AE 34=2 32=3 31=5 17=" + getValue(execution, 17)).getFirst();
+        expectMessages("35=AE 34=2 32=3 31=100 17=" + getValue(execution, 17)).getFirst();
     FixMessages.DICTIONARY.validate(report);
     assertThat(report.getGroup(1, 552).getString(54)).isEqualTo("2");
     assertThat(report.getGroup(1, 552).getString(37)).isEqualTo(getValue(execution, 198));
@@ -68,6 +70,52 @@ final class DropCopySessionTest {
     buyQuantity(2);
     logOn("141=Y 7007=3", "35=A 7007=3");
     expectMessages("32=2");
+  }
+
+  @Test
+  void theTradesOfFixOrdersKeepTheirTickSize() throws Exception {
+    SimulatedFirm firm = simulation.createFirm(FIRM);
+    fillOrder(firm, "a", "100");
+    changeTickSize("0.5");
+    logOn("141=Y 7007=1", "35=A");
+    expectMessages("31=100");
+    fillOrder(firm, "b", "50");
+    expectMessages("31=50");
+
+    changeTickSize("0.01");
+    venue.bindOtherProgram(FIRM, 0);
+    venue.enterOrder(FIRM, venue.getTimeMicros(), OrderFlags.SELL, 100, 1);
+    buyQuantity(1);
+    simulation.runFor(1000);
+    fillOrder(firm, "c", "1");
+    logOn("141=Y 7007=1", "35=A");
+    expectMessages("31=100", "31=50", "31=1", "31=1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a FIX session records a tick size in the log",
+      failure = "tag 31 of")
+  void theTradesOfBinaryOrdersKeepTheirTickSize() throws Exception {
+    logOn("141=Y", "35=A");
+    venue.enterOrder(FIRM, 0, OrderFlags.SELL, 100, 1);
+    buyQuantity(1);
+    List<Message> firstReports = expectMessages("35=AE");
+    changeTickSize("0.5");
+    logOn("141=Y 7007=1", "35=A");
+    expectMessages("31=" + getValue(firstReports.getFirst(), 31));
+  }
+
+  @Test
+  void onlyALogonForEarlierTradesWaitsForTheCache() throws Exception {
+    fillOrder(simulation.createFirm(FIRM), "a", "100");
+    simulation.restartGateway(1, ModelGateway.createEmptyTables(), false);
+    simulation.gateways[1].isFeedStalled = true;
+    logOn("141=Y", "35=A");
+    connect("141=Y 7007=1");
+    expectMessages();
+    venue.clock.advance(Duration.ofSeconds(30).toNanos());
+    expectMessages("35=5");
   }
 
   @Test
@@ -139,7 +187,25 @@ final class DropCopySessionTest {
     venue.enterOrder(0, 0, OrderFlags.BUY, 100, quantity);
   }
 
+  private void changeTickSize(String tickSize) {
+    venue.tickSize = new BigDecimal(tickSize);
+    simulation.restartGateway(0);
+    simulation.restartGateway(1);
+  }
+
+  private void fillOrder(SimulatedFirm firm, String clOrdId, String price) {
+    simulation.logOn(firm, 0, "");
+    simulation.exchange(firm, "35=D 11=%s 54=2 44=%s 38=1".formatted(clOrdId, price), "150=0");
+    buyQuantity(1);
+    simulation.expectReports(firm, "150=F 31=" + price);
+  }
+
   private void logOn(String fields, String expectedReply) throws Exception {
+    connect(fields);
+    expectMessages(expectedReply);
+  }
+
+  private void connect(String fields) throws Exception {
     connection = new Connection(new Socket(), null);
     simulation.tick();
     session =
@@ -147,10 +213,10 @@ final class DropCopySessionTest {
             Logon.parse(createReceivedMessage(LOGON + fields), 0),
             connection,
             simulation.gateways[1].createLog(),
-            InProcessFirm.INSTRUMENT,
+            simulation.gateways[1].agent::postTickSizeQuery,
             venue.clock,
             venue::getTimeMicros);
-    expectMessages(expectedReply);
+    session.poll();
   }
 
   private List<Message> expectMessages(String... expectedMessages) throws IOException {

@@ -16,7 +16,6 @@ import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.feed.OpenOrders;
-import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -64,7 +63,7 @@ public final class ModelGateway implements FirmLink {
     return new SessionContext(
         this,
         new ModelLog(),
-        new Instrument("NOVARA", "", BigDecimal.ONE),
+        new Instrument("NOVARA", "", venue.tickSize),
         ModelVenue.FINALITY_BOUND_NANOS,
         venue.clock,
         venue::getTimeMicros,

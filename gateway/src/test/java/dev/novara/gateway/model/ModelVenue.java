@@ -14,6 +14,7 @@ import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.ingress.UnbindCause;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,9 @@ public final class ModelVenue {
   private final long startMicros = HighResolutionClock.epochMicros();
 
   public EpochMicroClock utcClock = () -> startMicros + clock.nanoTime() / 1000;
+
+  /** That of the gateways that start from now on. */
+  public BigDecimal tickSize = BigDecimal.ONE;
 
   /** While it is false, nothing is bound, applied or canceled. */
   public boolean hasSequencer = true;
