@@ -28,7 +28,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.agrona.CloseHelper;
-import quickfix.DataDictionary;
 import quickfix.Message;
 
 /**
@@ -37,12 +36,6 @@ import quickfix.Message;
  */
 public final class FixClient implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 60_000;
-  private static final DataDictionary LENIENT_DICTIONARY =
-      new DataDictionary(FixMessages.DICTIONARY);
-
-  static {
-    LENIENT_DICTIONARY.setCheckUserDefinedFields(false);
-  }
 
   public final int firm;
 
@@ -210,7 +203,8 @@ public final class FixClient implements AutoCloseable {
   /** Returns the next message of any type, without regard to its sequence number. */
   public Message readMessage() throws Exception {
     Message message = Objects.requireNonNull(MessageReader.readMessage(input), "garbled message");
-    (allowsUserDefinedFields ? LENIENT_DICTIONARY : FixMessages.DICTIONARY).validate(message);
+    (allowsUserDefinedFields ? FixMessages.LENIENT_DICTIONARY : FixMessages.DICTIONARY)
+        .validate(message);
     return message;
   }
 

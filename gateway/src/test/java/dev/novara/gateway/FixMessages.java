@@ -20,6 +20,13 @@ import quickfix.field.converter.UtcTimestampConverter;
 public final class FixMessages {
   public static final DataDictionary DICTIONARY = loadStandardDictionary();
 
+  /** It accepts user-defined fields. */
+  public static final DataDictionary LENIENT_DICTIONARY = new DataDictionary(DICTIONARY);
+
+  static {
+    LENIENT_DICTIONARY.setCheckUserDefinedFields(false);
+  }
+
   private FixMessages() {}
 
   /** Returns a message with {@code fields}, and with the fields that its type always needs. */

@@ -13,7 +13,9 @@ import dev.novara.cluster.launch.ClusterFormatter;
 import dev.novara.cluster.launch.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -36,16 +38,21 @@ final class GatewayLossTest {
         var client = venue.createClient(1).logOn("");
         var buyer =
             venue.createClient(2).selectGateway(venue.config.gateways().getLast()).logOn("")) {
-      sendUntilAccepted(client, ORDER + "11=a");
+      sendUntilAccepted(client, ORDER, "a");
       venue.cluster.kill(GATEWAY);
       venue.cluster.kill(
           new Member(Role.SEQUENCER, venue.cluster.findActiveSequencer().orElseThrow()));
 
-      sendUntilAccepted(buyer, "35=D 11=x 54=1 44=100 38=2");
+      sendUntilAccepted(buyer, "35=D 54=1 44=100 38=2 ", "x");
+      buyer.expect("150=F 11=x 32=2 97=");
       client.selectGateway(venue.config.gateways().getLast()).logOn("");
       client.expect("150=F 11=a 32=2 151=9 97=");
       client.exchange(ORDER + "11=a", "150=8 103=6");
-      sendUntilAccepted(client, ORDER + "11=b");
+      sendUntilAccepted(client, ORDER, "b");
+      expectNoFurtherReport(client);
+      expectNoFurtherReport(buyer);
+      assertThat(venue.countRestingOrders(client.firm)).isEqualTo(2);
+      assertThat(venue.readTrades(buyer.firm)).hasSize(1);
     }
   }
 
@@ -54,7 +61,7 @@ final class GatewayLossTest {
     try (var venue = new GatewayCluster();
         var client = venue.createClient(1).logOn("")) {
       Path cache = venue.config.gateways().getFirst().directory().resolve("cache");
-      sendUntilAccepted(client, ORDER + "11=a");
+      sendUntilAccepted(client, ORDER, "a");
       buyQuantity(venue, 1);
       client.expect("150=F 151=10");
       venue.cluster.kill(GATEWAY);
@@ -70,6 +77,7 @@ final class GatewayLossTest {
       venue.restartGateway();
       buyQuantity(venue, 8);
       client.logOn("").expect("150=F 11=a 32=8 39=2 97=");
+      expectNoFurtherReport(client);
     }
   }
 
@@ -77,7 +85,7 @@ final class GatewayLossTest {
   void aRestoreReturnsTheSessionsToTheBackup() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient(1).logOn("")) {
-      sendUntilAccepted(client, ORDER + "11=a");
+      sendUntilAccepted(client, ORDER, "a");
       client.logOut();
       venue.runCommand("snapshot");
       venue.runCommand(
@@ -105,11 +113,15 @@ final class GatewayLossTest {
 
       client.logOn(" 141=Y").send("35=H 11=a 54=2");
       Message report = client.receive();
+      // The Logout waits only briefly for the confirmation of the earlier reports.
+      Set<String> execIds = new HashSet<>();
       while (!getValue(report, 150).equals("I")) {
-        FixMessages.assertFields(report, "11=a");
+        FixMessages.assertFields(report, "11=a 97=Y");
+        assertThat(getValue(report, 150)).isIn("0", "8");
+        assertThat(execIds.add(getValue(report, 17))).as("a new ExecID").isTrue();
         report = client.receive();
       }
-      assertThat(getValue(report, 39)).isEqualTo("0");
+      FixMessages.assertFields(report, "11=a 39=0 151=11");
     }
   }
 
@@ -138,11 +150,20 @@ final class GatewayLossTest {
         "order", "--side=buy", "--price=100", "--quantity=" + quantity, "--timeout-ms=60000");
   }
 
-  private static void sendUntilAccepted(FixClient client, String fields) {
+  /** Each attempt must get one answer, which is no repetition: {@code busy} or the acceptance. */
+  private static void sendUntilAccepted(FixClient client, String fields, String clOrdId) {
     waitUntil(
         () -> {
-          client.send(fields);
-          return getValue(client.receive(), 150).equals("0");
+          client.send(fields + "11=" + clOrdId);
+          Message report = client.expect("35=8 97= 11=" + clOrdId);
+          boolean isAccepted = getValue(report, 150).equals("0");
+          FixMessages.assertFields(report, isAccepted ? "39=0" : "150=8 58=busy");
+          return isAccepted;
         });
+  }
+
+  /** The answer to a status request follows every earlier report. */
+  private static void expectNoFurtherReport(FixClient client) throws Exception {
+    client.exchange("35=H 11=none 54=1", "150=I 11=none");
   }
 }

@@ -37,6 +37,7 @@ public final class InProcessGateway implements Agent, AutoCloseable {
   private final AgentThreads threads = new AgentThreads();
   private final Passwords passwords;
   private final FixAcceptor acceptor;
+  private volatile boolean hasSequencer = true;
   private int lastFirm;
 
   public InProcessGateway(Path directory) throws IOException {
@@ -61,12 +62,18 @@ public final class InProcessGateway implements Agent, AutoCloseable {
     return new FixClient(HOST, acceptor.getPort(), directory, lastFirm);
   }
 
+  /** While it has none, Logons wait. */
+  public void setSequencerPresent(boolean isPresent) {
+    hasSequencer = isPresent;
+  }
+
   public long getSessionCount() {
     return gateway.counters.getCounter("fix_sessions").get();
   }
 
   @Override
   public int doWork() {
+    venue.hasSequencer = hasSequencer;
     venue.runCycle(Integer.MAX_VALUE);
     gateway.runCycle();
     return 0;

@@ -80,6 +80,9 @@ final class ModelBook {
       timeoutsByFirm.put(firm, value);
     } else if (kind == ControlKind.CANCEL_ALL) {
       cancelOrders(firm);
+    } else if (kind == ControlKind.RESET_IDS) {
+      cancelOrders(firm);
+      lastIdsByFirm.remove(firm);
     }
   }
 

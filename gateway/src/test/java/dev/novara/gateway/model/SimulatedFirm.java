@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import quickfix.DataDictionary;
 import quickfix.Message;
 import quickfix.UtcTimestampPrecision;
 import quickfix.field.converter.UtcTimestampConverter;
@@ -44,6 +45,7 @@ public final class SimulatedFirm {
   private int expectedNumber = 1;
   private int requestedNumber;
   private boolean isLoggedOn;
+  private boolean hasProvisionalResults;
   private int logonReplyCount;
 
   public SimulatedFirm(ModelVenue venue, int number) {
@@ -73,6 +75,7 @@ public final class SimulatedFirm {
     connection = new Connection(new Socket(), null);
     isLoggedOn = false;
     requestedNumber = 0;
+    hasProvisionalResults |= extraFields.contains("7002=Y");
     if (extraFields.contains("141=Y")) {
       clearNumbers();
     }
@@ -126,7 +129,9 @@ public final class SimulatedFirm {
   }
 
   private void receiveMessage(Message message) {
-    assertThatCode(() -> FixMessages.DICTIONARY.validate(message)).doesNotThrowAnyException();
+    DataDictionary dictionary =
+        hasProvisionalResults ? FixMessages.LENIENT_DICTIONARY : FixMessages.DICTIONARY;
+    assertThatCode(() -> dictionary.validate(message)).doesNotThrowAnyException();
     int messageNumber = Integer.parseInt(getValue(message, 34));
     String type = getValue(message, 35);
     boolean isResent = getValue(message, 43).equals("Y");

@@ -230,6 +230,52 @@ final class TakeoverTest {
   }
 
   @Test
+  void aSessionContinuesAfterAResetOfIds() {
+    enterFirstOrder();
+    venue.addControl(firm.number, ControlKind.RESET_IDS, 0);
+    simulation.expectReports(firm, "150=4 11=a 58=canceled_by_operator");
+    simulation.exchange(firm, ORDER + "11=a 97=Y", "150=I 39=4");
+    simulation.exchange(firm, ORDER + "11=b", "150=0");
+    simulation.restartGateway(0);
+    venue.bindOtherProgram(firm.number, 0);
+    venue.enterOrder(firm.number, venue.getTimeMicros(), OrderFlags.SELL, 200, 1);
+    buyQuantity(2);
+    simulation.logOn(firm, 1, "");
+    simulation.expectReports(firm, "150=F 11=b 151=8");
+  }
+
+  @Test
+  void aBinaryClientsOrdersAfterAResetOfIdsAreQueuedForNoSession() {
+    enterFirstOrder();
+    firm.disconnect();
+    simulation.runFor(10);
+    venue.addControl(firm.number, ControlKind.RESET_IDS, 0);
+    venue.bindOtherProgram(firm.number, 0);
+    venue.enterOrder(firm.number, 0, OrderFlags.SELL, 100, 10);
+    buyQuantity(2);
+    simulation.logOn(firm, 1, "");
+    simulation.expectReports(firm, "150=4 11=a 58=canceled_by_operator");
+    buyQuantity(3);
+    simulation.expectReports(firm, "150=F 11= 151=5");
+  }
+
+  @Test
+  void aDiscardedSessionExecutesNoResentOrderAfterAResetOfIds() {
+    enterFirstOrder();
+    simulation.restartGateway(0);
+    venue.addControl(firm.number, ControlKind.RESET_IDS, 0);
+    simulation.runFor(10);
+    venue.firstStoredStep = venue.getLastStep() + 1L;
+    simulation.restartGateway(0, ModelGateway.createEmptyTables(), true);
+
+    simulation.logOn(firm, 0, " 141=Y");
+    simulation.exchange(firm, ORDER + "11=a 97=Y", "35=j 58=forgotten_cl_ord_id");
+    SimulatedFirm idleFirm = simulation.createFirm(4);
+    simulation.logOn(idleFirm, 0, "");
+    simulation.exchange(idleFirm, ORDER + "11=a 97=Y", "150=0");
+  }
+
+  @Test
   void anEqualOrderUnderTheSameIdIsAnotherPrograms() {
     simulation.logOn(firm, 0, "");
     simulation.runFor(10);

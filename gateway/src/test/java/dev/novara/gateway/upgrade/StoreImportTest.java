@@ -3,6 +3,7 @@ package dev.novara.gateway.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.gateway.FixMessages;
 import dev.novara.gateway.model.FixSimulation;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
@@ -14,6 +15,7 @@ import dev.novara.protocol.feed.ControlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,8 @@ import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Firm 1 has a resting order for 10 in a store of release 0.5.0, whose gateway has stopped. */
 final class StoreImportTest {
@@ -37,6 +41,7 @@ final class StoreImportTest {
   private FixSimulation simulation = new FixSimulation(1);
   private ModelVenue venue = simulation.venue;
   private long resumeStep = 1;
+  private final List<Object> storedNotices = new ArrayList<>();
   private OldStore store;
   private StoreImport storeImport;
 
@@ -153,6 +158,36 @@ final class StoreImportTest {
     simulation.expectReports(firm, "150=F 97=");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,F", "2,R"})
+  void anOpenNoticeEndsAsFinalOnlyIfTheLogHasItsStep(int epoch, String finality)
+      throws IOException {
+    String notice =
+        "35=8 37=11 11=a 17=P-1-1 150=I 39=0 55=NOVARA 54=2 151=10 14=0 6=0 7004=P 7005=F";
+    storedNotices.add(
+        Map.of(
+            "index", 0,
+            "name", Map.of("epoch", epoch, "step", 3),
+            "message", FixMessages.createMessage(notice).toString()));
+    writeStore(Map.of());
+    enterStoredOrder();
+    buyOne();
+    runImport();
+    SimulatedFirm firm = simulation.createFirm(FIRM);
+
+    simulation.logOn(firm, 0, " 7002=Y");
+
+    String expectedNotice = "17=P-1-1 7005=F 97= 7004=" + finality;
+    if (finality.equals("F")) {
+      simulation.expectReports(firm, expectedNotice, "150=F 7004=");
+    } else {
+      simulation.expectReports(firm, "150=F 7004=", expectedNotice);
+    }
+    simulation.restartGateway(0);
+    simulation.logOn(firm, 1, " 7002=Y");
+    simulation.expectReports(firm);
+  }
+
   @Test
   void aLaterMarkerInTheLogExposesAnOldCopy() throws IOException {
     writeStore(Map.of());
@@ -190,6 +225,8 @@ final class StoreImportTest {
       writer.putFirm(FIRM, FIRM, resumeStep, counters);
       writer.putOrder(FIRM, 11, "a", '1');
       writer.putValue(OldStore.LOG_MARKER, FIRM, 0L, MARKER_MILLIS);
+      storedNotices.forEach(
+          notice -> writer.putValue(Table.PROVISIONAL_NOTICE.getCode(), FIRM, 0L, notice));
       // They take several commits.
       for (long index = 0; index < HISTORY_COUNT; index++) {
         var order =
