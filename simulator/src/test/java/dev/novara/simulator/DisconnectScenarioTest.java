@@ -388,9 +388,15 @@ class DisconnectScenarioTest {
         .isGreaterThan(cluster.finalLog.getStep(cancelStep).result().epoch());
   }
 
-  private boolean isInFinalLog(long orderId) {
-    return LongStream.rangeClosed(1, cluster.finalLog.getLastStep())
-        .anyMatch(step -> cluster.finalLog.getStep(step).input().clientOrderId() == orderId);
+  /**
+   * Returns whether the restarted client is told that its order rests, and not that it got BUSY.
+   */
+  private boolean isAnsweredAsResting(int sequence) {
+    ClientHistory history = client.getHistory();
+    cluster.waitUntil("the order is answered", () -> history.getResponseCount() > sequence);
+    int code = history.getResponse(sequence).code();
+    assertThat(code).as("the order's result").isIn((int) ResultCode.RESTING, 0);
+    return code != 0;
   }
 
   private int getStepType(long step) {
@@ -435,6 +441,7 @@ class DisconnectScenarioTest {
           restOrderOnHost(leadIndex, isEnabled);
           client.setPolling(false);
           scenario.runMillis(TIMEOUT_MILLIS + MAX_EXTRA_MILLIS);
+          int sequence = client.getHistory().getRequestCount();
           client.addScriptedRequest(createOrder());
           scenario.runMillis(5);
           client.kill();
@@ -442,10 +449,11 @@ class DisconnectScenarioTest {
           if (isEnabled) {
             assertThat(countOrders()).as("orders at the crash after %s", actions).isZero();
             client.discardScriptedRequests();
+            expectedCount = 0;
+          } else {
+            // The last order is sent only once, so it can end as BUSY.
+            expectedCount += isAnsweredAsResting(sequence) ? 2 : 1;
           }
-          // The last order is sent only once, so it can end as BUSY.
-          int lastOrderCount = isInFinalLog(lastOrderId) ? 1 : 0;
-          expectedCount = isEnabled ? 0 : expectedCount + 1 + lastOrderCount;
         }
         case LOSE_CLIENT_HOST -> {
           leadIndex = client.getHost() == cluster.laneHosts.getFirst().getHost() ? 1 : 0;
