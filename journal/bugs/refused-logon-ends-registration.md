@@ -9,3 +9,6 @@
   reported step, the gateway misses the end: the venue then cancels 3 s after a refused Logon with 7001=Y, until one is accepted.
 - **Test:** `CancelOnDisconnectTest.anInvalidLogonChangesNoRegistration`, `aDroppedLogonDoesNotEndTheRegistrationThatItTookFromAnotherProgram` and
   `RegistrationChangeTest.aRefusedFirstLogonKeepsTheCancelOfAProgramThatHasEnded`. They failed before the fix.
+
+It returned when the sessions moved into the log, because the owner kept the replaced timeout only in memory. After its loss, the next owner took the timeout of a FIX session for a leftover, and ended it even for a refused Logon.
+An owner now ends such a registration only for an accepted Logon, or after the cancel of the session that it belongs to. Otherwise it times out. `aRefusedLogonAfterTheLossOfAGatewayEndsNoRegistration` failed first.
