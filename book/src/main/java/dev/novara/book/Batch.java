@@ -6,11 +6,9 @@ import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.Layout.ADD_LIST;
 import static dev.novara.book.Layout.DECODED_END_STEP;
-import static dev.novara.book.Layout.GENERAL_LIST;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.NEAR_COUNT;
 import static dev.novara.book.Layout.NULL;
-import static dev.novara.book.Layout.NURSERY;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.REMOVE_LIST;
 import static dev.novara.book.Layout.REPLACE_BYTES;
@@ -29,7 +27,6 @@ import dev.novara.protocol.ResultCode;
 final class Batch {
   private final long base;
   private final Nursery nursery;
-  private final OrderTable table;
   private final RemovalLog removals;
   private final OrderStore store;
   private final OrderLinker linker;
@@ -43,7 +40,6 @@ final class Batch {
   Batch(
       long base,
       Nursery nursery,
-      OrderTable table,
       RemovalLog removals,
       OrderStore store,
       OrderLinker linker,
@@ -53,7 +49,6 @@ final class Batch {
       Prefetcher prefetcher) {
     this.base = base;
     this.nursery = nursery;
-    this.table = table;
     this.removals = removals;
     this.store = store;
     this.linker = linker;
@@ -70,14 +65,16 @@ final class Batch {
     long maxEndStep = isControl ? RECORD_BYTES : (long) stepCount * RECORD_BYTES;
     putInt(base, DECODED_END_STEP, maxEndStep);
     long sizes = BatchDecoder.runPartitionPass(base, getRecord(0), getRecord(maxEndStep));
-    endStep = getUnsignedInt(base, DECODED_END_STEP);
-    putLong(base, (sizes >>> 32) + GENERAL_LIST, getRecord(endStep));
-    allocateOrders(sizes & 0xFFFF);
-    long removeBytes = sizes >>> 16 & 0xFFFF;
-    findTargets(removeBytes);
+    long decodedEndStep = getUnsignedInt(base, DECODED_END_STEP);
+    endStep = decodedEndStep;
+    GeneralSteps.addRecord(base, getRecord(decodedEndStep));
+    long addBytes = sizes & 0xFFFF;
+    nursery.reserveOrders(addBytes * (ORDER_BYTES / ITEM_BYTES));
+    admitOrders(addBytes);
+    findTargets(sizes >>> 16);
     copySides();
     applyInStepOrder(workBudget, firstStepNumber);
-    store.clearDeferredSteps();
+    GeneralSteps.clearSteps(base, decodedEndStep);
     return (int) (endStep >>> RECORD_SHIFT);
   }
 
@@ -92,7 +89,7 @@ final class Batch {
   long findRecord(int firm, long id) {
     long key = OrderTable.computeKey(base, firm, id);
     long order = nursery.findRecord(firm, key);
-    return order != NULL ? order : table.findOrder(firm, key);
+    return order != NULL ? order : OrderTable.findOrder(base, firm, key);
   }
 
   /** Loads the nodes of the batch's old targets, which hold their prices. */
@@ -108,23 +105,24 @@ final class Batch {
     for (long item = 0, endItem; item != removeBytes; item = endItem) {
       endItem = Math.min(removeBytes, item + Long.SIZE * ITEM_BYTES);
       long missBits = BatchPasses.runProbePass(base, item, endItem);
-      prefetcher.consumeSum(table.runBucketPass(endItem - ITEM_BYTES, missBits));
+      prefetcher.consumeSum(OrderTable.runBucketPass(base, endItem - ITEM_BYTES, missBits));
       OrderTable.runLookupPass(base, endItem - ITEM_BYTES, missBits);
     }
   }
 
-  private void allocateOrders(long endItem) {
+  private void admitOrders(long endItem) {
     long base = this.base;
-    nursery.reserveOrders(endItem * (ORDER_BYTES / ITEM_BYTES));
     long firstOrder = nursery.getFirstOrder();
     long freeCount = Math.max(0, limits.getUnreservedCapacity() - store.getOrderCount());
     store.addToOrderCount((int) (endItem / ITEM_BYTES));
     putInt(base, NEAR_COUNT, 0);
-    BatchDecoder.runAllocationPass(base, endItem, (firstOrder - NURSERY) >>> 3);
-    long item = BatchDecoder.runAdmissionPass(base, 0, endItem, firstOrder);
+    // The null record reads as a step without a type.
+    putLong(base, endItem + ADD_LIST, base + NULL);
+    long item = BatchDecoder.runAdmissionPass(base, 0, firstOrder);
     while (item != endItem) {
       classifyOrder(item);
-      item = BatchDecoder.runAdmissionPass(base, item + ITEM_BYTES, endItem, firstOrder);
+      item += ITEM_BYTES;
+      item = BatchDecoder.runAdmissionPass(base, item, firstOrder + item * (ORDER_BYTES / ITEM_BYTES));
     }
     linker.startBatch(getUnsignedInt(base, NEAR_COUNT));
     if (freeCount * ITEM_BYTES < endItem) {
@@ -136,6 +134,7 @@ final class Batch {
   private void classifyOrder(long item) {
     long record = getLong(base, item + ADD_LIST);
     long order = getOrderOfStep(record);
+    BatchDecoder.allocateOrder(base, record, order);
     long firmRecord = FirmTable.getRecord(StepRecords.getFirm(record));
     int price = StepRecords.getPrice(record);
     boolean isCounted = FirmTable.tryCountOrder(base, firmRecord);
@@ -181,14 +180,12 @@ final class Batch {
     }
   }
 
-  /** Merges the remove list, the general list and the deferred steps, which a step can add to. */
+  /** Merges the remove list with the general steps, which a step can add to. */
   private void applyInStepOrder(int workBudget, long firstStepNumber) {
     int startUnits = matcher.getWorkUnits();
     long removeItem = 0;
     for (long nextStep = 0; ; ) {
-      long generalItem = StepRecords.getGeneralItem(getRecord(nextStep));
-      long generalStep = getLong(base, generalItem + GENERAL_LIST) - getRecord(0);
-      long step = store.findDeferredStep(nextStep, generalStep);
+      long step = GeneralSteps.findStep(base, nextStep);
       long record = getRecord(step);
       applyRemovals(removeItem, StepRecords.getRemoveItem(record));
       if (step == endStep) {
@@ -243,9 +240,9 @@ final class Batch {
     boolean hasOrder = order != getOrderOfStep(record + RECORD_BYTES);
     boolean isCounted = hasOrder && store.withdrawOrder(order);
     boolean isApplied =
-        hasOrder
-            ? !isCounted && rules.tryRestOrder(record, order)
-            : rules.tryApplyTaker(record, stepNumber);
+        hasOrder && !isCounted
+            ? rules.tryRestOrder(record, order)
+            : rules.tryApplyTaker(record, stepNumber, order);
     if (!isApplied) {
       applyAnyStep(record, stepNumber, order, isCounted);
     }

@@ -128,15 +128,18 @@ final class BatchPasses {
     long entry = base + logItem;
     for (; item != base + endItem; item += ITEM_BYTES, entry += ITEM_BYTES) {
       long target = getUnsignedInt(item, TARGETS);
-      long record = getLong(item, REMOVE_LIST);
       int quantity = Orders.getQuantity(base, target);
-      long owner = Orders.getOwner(base, target);
-      long firm = getUnsignedShort(record, 0);
-      if (quantity == 0 || (owner & FIRM_MASK) != firm) {
+      if (quantity == 0) {
         break;
       }
-      RemovalLog.removeOrder(base, entry, target, owner, quantity);
+      long record = getLong(item, REMOVE_LIST);
+      int firm = StepRecords.getFirm(record);
+      int flags = (int) Orders.getOwner(base, target) ^ firm;
+      if ((flags & FIRM_MASK) != 0) {
+        break;
+      }
       StepRecords.setRemovedQuantity(record, quantity);
+      RemovalLog.removeOrder(base, entry, target, firm, flags, quantity);
     }
     return item - base;
   }

@@ -1,9 +1,6 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.Layout.NULL;
-import static dev.novara.book.Layout.ORDER_BYTES;
-import static dev.novara.book.Layout.PREFETCH_LIST;
 import static dev.novara.protocol.OrderFlags.DAY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
@@ -50,7 +47,6 @@ final class BookSnapshot {
   private final VenueControls controls;
   private final OrderSearch search;
   private final OrderStore store;
-  private final OrderTable table;
   private final OrderLinker linker;
   private final PricePages pages;
   private final PassiveLimits limits;
@@ -64,7 +60,6 @@ final class BookSnapshot {
       VenueControls controls,
       OrderSearch search,
       OrderStore store,
-      OrderTable table,
       OrderLinker linker,
       PricePages pages,
       PassiveLimits limits) {
@@ -73,7 +68,6 @@ final class BookSnapshot {
     this.controls = controls;
     this.search = search;
     this.store = store;
-    this.table = table;
     this.linker = linker;
     this.pages = pages;
     this.limits = limits;
@@ -178,10 +172,8 @@ final class BookSnapshot {
   }
 
   private long listBucket(int firm, long id, long prefetchBytes) {
-    long bucket = table.getHomeBucket(OrderTable.computeKey(base, firm, id));
-    putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
-    // The first two records of a bucket are the likeliest.
-    return Prefetcher.listNode(base, bucket + ORDER_BYTES, prefetchBytes + Integer.BYTES);
+    long bucket = OrderTable.getHomeBucket(base, OrderTable.computeKey(base, firm, id));
+    return OrderTable.listBucket(base, bucket, prefetchBytes);
   }
 
   private void loadOrder(ByteBuffer input) {
@@ -199,7 +191,7 @@ final class BookSnapshot {
         "a bid crosses an ask");
     long key = OrderTable.computeKey(base, firm, id);
     int owner = Orders.packOwner(firm, flags & SELL, flags & DAY);
-    long order = table.addOrder(table.getHomeBucket(key), key, quantity, owner);
+    long order = OrderTable.addOrder(base, OrderTable.getHomeBucket(base, key), key, quantity, owner);
     store.addToCounts(order, 1);
     linker.queueOrder(order, rank, quantity);
     limits.extendBound(rank);
@@ -223,7 +215,7 @@ final class BookSnapshot {
       prefetcher.runPrefetchPass(prefetchBytes);
       for (int index = 0; index < count; index++) {
         long id = ids[index];
-        long order = table.findOrder(firm, OrderTable.computeKey(base, firm, id));
+        long order = OrderTable.findOrder(base, firm, OrderTable.computeKey(base, firm, id));
         require(order != NULL && id > previousId && id <= lastId, "a firm lists an invalid id");
         FirmTable.appendNode(base, Orders.getNode(base, order), FirmTable.getRecord(firm));
         previousId = id;

@@ -71,7 +71,8 @@ final class FirmTable {
 
   /** Returns whether {@code quantity} is positive and within both limits of the firm. */
   static boolean admitsQuantity(long base, long record, int price, int quantity) {
-    return Integer.compareUnsigned(quantity - 1, getInt(base, record + MAX_QUANTITY)) < 0
+    return quantity > 0
+        && quantity <= getInt(base, record + MAX_QUANTITY)
         && (long) price * quantity <= getLong(base, record + MAX_NOTIONAL);
   }
 

@@ -61,6 +61,8 @@ final class Layout {
   /** The signed 64-bit offset to which 1.5 times an order's reference is added to get its node. */
   static final int NODE_ORIGIN = 80;
 
+  static final int BUCKET_COUNT = 56;
+  static final int UNCACHED_BYTES = 184;
   static final int DECODED_END_STEP = 88;
   static final int PAGE_HEADERS = 92;
   static final int DIRTY_HEAD = 96;
@@ -73,7 +75,7 @@ final class Layout {
   /** For each side: no order has a lesser rank. */
   static final int BOUNDS = 120;
 
-  // Price intervals, each a least price and a count of prices. See PassiveLimits.
+  // Price intervals, each a least and a greatest price. See PassiveLimits.
   static final int INTERVAL_BYTES = 8;
   static final int SIDE_INTERVALS = 128;
   static final int VENUE_INTERVAL = SIDE_INTERVALS + 2 * INTERVAL_BYTES;
@@ -81,16 +83,13 @@ final class Layout {
   /** No control rejects an order whose price and best opposite price are both in it. */
   static final int TAKER_INTERVAL = VENUE_INTERVAL + INTERVAL_BYTES;
 
-  /** The prices between the horizons of {@link OrderLinker}. */
-  static final int NEAR_INTERVAL = TAKER_INTERVAL + INTERVAL_BYTES;
+  /** For each side: the word of {@link BestOrders}. */
+  static final int BEST_ORDERS = TAKER_INTERVAL + INTERVAL_BYTES;
 
-  /** For each side: the result of the last search for its best order, or NULL. */
-  static final int BEST_ORDERS = NEAR_INTERVAL + INTERVAL_BYTES;
+  /** The bits of {@link GeneralSteps}. */
+  static final int GENERAL_STEPS = 192;
 
-  /** A bit for each step of the batch whose order is deferred. */
-  static final int DEFERRED_STEPS = 192;
-
-  static final int FIRMS = DEFERRED_STEPS + 192;
+  static final int FIRMS = GENERAL_STEPS + 192;
 
   /** Direct-mapped pairs of a rank and its single-price leaf. */
   static final int LEAF_CACHE = FIRMS + Limits.MAX_FIRMS * FirmTable.BYTES_PER_FIRM;
@@ -118,14 +117,13 @@ final class Layout {
   static final int ADD_LIST = STEP_RECORDS + StepRecords.REGION_BYTES;
   static final int REMOVE_LIST = ADD_LIST + LIST_BYTES;
   static final int REPLACE_LIST = REMOVE_LIST + LIST_BYTES;
-  static final int GENERAL_LIST = REPLACE_LIST + LIST_BYTES;
 
   // For each item of the remove list.
-  static final int TARGETS = GENERAL_LIST + LIST_BYTES;
+  static final int TARGETS = REPLACE_LIST + LIST_BYTES;
   static final int TARGET_KEYS = TARGETS + LIST_BYTES;
   static final int TARGET_BUCKETS = TARGETS + 4;
 
-  /** The batch's new orders with a price in {@link #NEAR_INTERVAL}, 32 bits each. */
+  /** The batch's new orders with a price between the horizons, 32 bits each. */
   static final int NEAR_LIST = TARGET_KEYS + LIST_BYTES;
 
   /** Pairs of a node and its trie entry, for ranks that are not in the leaf cache. */
@@ -137,8 +135,10 @@ final class Layout {
   /** The entries of the removal log whose nodes are unlinked next. */
   static final int TOMBSTONES = SURVIVOR_LIST + LIST_BYTES;
 
+  static final int OLD_TOMBSTONES = TOMBSTONES + LIST_BYTES;
+
   /** References whose lines the prefetch pass loads. */
-  static final int PREFETCH_LIST = TOMBSTONES + LIST_BYTES;
+  static final int PREFETCH_LIST = OLD_TOMBSTONES + LIST_BYTES;
 
   /** The 32-bit ranks whose leaves are split next: at most the nursery and two reverted batches. */
   static final int SPLIT_LIST = PREFETCH_LIST + 2 * LIST_BYTES;

@@ -1,8 +1,11 @@
 package dev.novara.book;
 
 import static dev.novara.book.BookMemory.getLong;
+import static dev.novara.book.BookMemory.putLong;
+import static dev.novara.book.Layout.FIRM_LINKS;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.NURSERY_BYTES;
+import static dev.novara.book.Layout.OLD_TOMBSTONES;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.TABLE;
 import static dev.novara.book.Layout.TOMBSTONES;
@@ -39,7 +42,6 @@ final class Maintenance {
 
   private final long base;
   private final Nursery nursery;
-  private final OrderTable table;
   private final RemovalLog removals;
   private final OrderLinker linker;
   private final PricePages pages;
@@ -52,14 +54,12 @@ final class Maintenance {
   Maintenance(
       long base,
       Nursery nursery,
-      OrderTable table,
       RemovalLog removals,
       OrderLinker linker,
       PricePages pages,
       Prefetcher prefetcher) {
     this.base = base;
     this.nursery = nursery;
-    this.table = table;
     this.removals = removals;
     this.linker = linker;
     this.pages = pages;
@@ -106,51 +106,69 @@ final class Maintenance {
 
   /** Returns the count of lines that it has prefetched. */
   private int processChunks(long endPosition) {
+    long base = this.base;
     long totalBytes = 0;
     long position = nursery.getPromotionPosition();
     long endItem = removals.getSizeBytes();
+    BestOrders.forgetDeadOrders(base);
     for (long item = 0; item != endItem || position != endPosition; ) {
       long chunkEndItem = Math.min(endItem, item + CHUNK_ITEMS * ITEM_BYTES);
       long scanEnd = Nursery.getScanEnd(position, endPosition);
-      long tombstoneBytes = RemovalLog.runTombstonePass(base, item, chunkEndItem);
+      long tombstoneBytes = removals.listTombstones(item, chunkEndItem);
       long survivorBytes = Nursery.runSurvivorPass(base, position, scanEnd);
-      long nodeBytes = runNodeListingPass(base, tombstoneBytes);
-      long prefetchBytes = table.runSurvivorListingPass(survivorBytes, nodeBytes);
-      prefetcher.runPrefetchPass(prefetchBytes);
-      totalBytes += prefetchBytes;
+      long oldBytes = runGenerationPass(base, tombstoneBytes);
+      prefetcher.runPrefetchPass(OrderTable.runSurvivorListingPass(base, survivorBytes, oldBytes));
+      totalBytes += oldBytes + survivorBytes / 2;
+      runYoungUnlinkPass(base, tombstoneBytes - oldBytes);
       linker.promoteOrders(survivorBytes, scanEnd);
       // Its stores miss the caches. As the last, they complete while the caller goes on.
-      runUnlinkPass(tombstoneBytes);
+      runOldUnlinkPass(base, oldBytes);
       item = chunkEndItem;
       position = scanEnd;
     }
+    BestOrders.forgetDeadOrders(base);
     nursery.setPromotionPosition(position);
     removals.clearEntries();
     pages.reshapePages();
-    linker.forgetBestOrders();
     return (int) totalBytes / Integer.BYTES;
   }
 
-  /** Writes the nodes of the table's tombstones to the prefetch list, and returns its size. */
-  private static long runNodeListingPass(long base, long tombstoneBytes) {
-    long nodeBytes = 0;
-    for (long item = 0; item != tombstoneBytes; item += ITEM_BYTES) {
-      long order = RemovalLog.getOrder(getLong(base, item + TOMBSTONES));
-      long tableMask = (TABLE - 1 - order) >> 63;
-      nodeBytes += (Prefetcher.listNode(base, order, nodeBytes) - nodeBytes) & tableMask;
+  /**
+   * Moves the table's tombstones to a list of their own, and writes their nodes to the prefetch
+   * list. Returns the size that both lists have.
+   */
+  private static long runGenerationPass(long base, long tombstoneBytes) {
+    long oldBytes = 0;
+    for (long item = base; item != base + tombstoneBytes; item += ITEM_BYTES) {
+      long entry = getLong(item, TOMBSTONES);
+      putLong(item - oldBytes, TOMBSTONES, entry);
+      putLong(base, oldBytes + OLD_TOMBSTONES, entry);
+      long order = RemovalLog.getOrder(entry);
+      Prefetcher.writeNode(base, order, oldBytes);
+      oldBytes += (TABLE - 1 - order) >>> 63 << 3;
     }
-    return nodeBytes;
+    return oldBytes;
   }
 
-  private void runUnlinkPass(long tombstoneBytes) {
-    long base = this.base;
-    for (long item = 0; item != tombstoneBytes; item += ITEM_BYTES) {
-      long entry = getLong(base, item + TOMBSTONES);
+  private static void runYoungUnlinkPass(long base, long tombstoneBytes) {
+    for (long item = base; item != base + tombstoneBytes; item += ITEM_BYTES) {
+      long entry = getLong(item, TOMBSTONES);
       long order = RemovalLog.getOrder(entry);
       long node = Orders.getNode(base, order);
       RemovalLog.subtractTombstone(base, entry, node);
       OrderLinker.unlinkNode(base, order, node);
-      table.freeRecord(order);
+    }
+  }
+
+  private static void runOldUnlinkPass(long base, long tombstoneBytes) {
+    for (long item = base; item != base + tombstoneBytes; item += ITEM_BYTES) {
+      long entry = getLong(item, OLD_TOMBSTONES);
+      long order = RemovalLog.getOrder(entry);
+      OrderTable.freeRecord(base, order);
+      long node = Orders.getNode(base, order);
+      RemovalLog.subtractTombstone(base, entry, node);
+      Orders.removeLinks(base, node + FIRM_LINKS);
+      PriceTrie.unlinkNode(base, node);
     }
   }
 }

@@ -1,6 +1,8 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.RANK;
 
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
@@ -48,7 +50,10 @@ final class Matcher {
   /** The nursery record in which the remainder rests, or NULL if it expires. */
   private long restingOrder;
 
-  private boolean preventsSelfTrade;
+
+  /** The firm whose makers are canceled instead of traded with, or -1. */
+  private int preventedFirm;
+
   private int remainingQuantity;
   private int tradedQuantity;
   private int workUnits;
@@ -109,7 +114,8 @@ final class Matcher {
   int startOrder(int type, int flags, int price, int quantity, long order, long bestOrder) {
     side = flags & OrderFlags.SELL;
     dayFlag = flags & OrderFlags.DAY;
-    preventsSelfTrade = (flags & OrderFlags.SELF_TRADE_PREVENTION) != 0;
+    boolean preventsSelfTrade = (flags & OrderFlags.SELF_TRADE_PREVENTION) != 0;
+    preventedFirm = preventsSelfTrade ? firm : -1;
     restingOrder = type == OrderType.LIMIT || type == OrderType.POST_ONLY ? order : NULL;
     maxMakerRank = PriceTrie.toRank(price, side ^ OrderFlags.SELL);
     remainingQuantity = quantity;
@@ -155,7 +161,7 @@ final class Matcher {
     int resultCode =
         switch (resumedPhase) {
           case CHECKING_FILL -> checkFill();
-          case TRADING -> trade(findMaker(), WORK_BUDGET);
+          case TRADING -> resumeTrade(WORK_BUDGET);
           case CANCELING -> cancelFirmOrders();
           case EXPIRING -> expireDayOrders();
           case IDLE -> throw new IllegalStateException("resume requires a pending step");
@@ -177,8 +183,9 @@ final class Matcher {
     return order != NULL && Orders.getQueuedRank(base, order) <= maxMakerRank ? order : NULL;
   }
 
-  private long findMaker() {
-    return selectIfCrossed(linker.findBestOrder(side ^ OrderFlags.SELL));
+  private int resumeTrade(int budget) {
+    long maker = selectIfCrossed(linker.findBestOrder(side ^ OrderFlags.SELL));
+    return maker == NULL ? finishOrder() : trade(maker, budget);
   }
 
   private int checkFill() {
@@ -192,31 +199,35 @@ final class Matcher {
       workUnits += units;
     }
     return fillCheck.getVerdict() == FillCheck.Verdict.FILL
-        ? trade(findMaker(), budget)
+        ? resumeTrade(budget)
         : ResultCode.ACCEPTED;
   }
 
-  /** Trades from the crossed order {@code maker} onward. */
+  /** Trades from the crossed order {@code maker} onward, which is its side's best. */
   private int trade(long maker, int budget) {
     long base = this.base;
-    for (;
-        maker != NULL;
-        maker = selectIfCrossed(linker.findNextBestOrder(side ^ OrderFlags.SELL, maker))) {
+    do {
       if (budget-- <= 0) {
         return suspend(Phase.TRADING);
       }
-      if (preventsSelfTrade && Orders.getFirm(base, maker) == firm) {
+      long node = Orders.getNode(base, maker);
+      long rank = getUnsignedInt(base, node + RANK);
+      BestOrders.setOrder(base, maker, rank);
+      if (Orders.getFirm(base, maker) == preventedFirm) {
         cancelMaker(maker);
-        continue;
+      } else {
+        int quantity = Math.min(Orders.getQuantity(base, maker), remainingQuantity);
+        int price = PriceTrie.toPrice((int) rank);
+        takeQuantity(EventBatch.TRADE, maker, price, quantity);
+        band.recordTrade(price);
+        tradedQuantity += quantity;
+        if ((remainingQuantity -= quantity) == 0) {
+          return ResultCode.FILLED;
+        }
       }
-      int quantity = Math.min(Orders.getQuantity(base, maker), remainingQuantity);
-      band.recordTrade(takeQuantity(EventBatch.TRADE, maker, quantity));
-      tradedQuantity += quantity;
-      remainingQuantity -= quantity;
-      if (remainingQuantity == 0) {
-        return ResultCode.FILLED;
-      }
-    }
+      long next = OrderSearch.findNextAtPrice(base, node);
+      maker = next != NULL ? next : selectIfCrossed(linker.searchBestOrder(side ^ OrderFlags.SELL, maker));
+    } while (maker != NULL);
     return finishOrder();
   }
 
@@ -259,28 +270,23 @@ final class Matcher {
   }
 
   private void cancelMaker(long maker) {
-    takeQuantity(EventBatch.CANCEL, maker, search.getQuantity(maker));
+    takeQuantity(EventBatch.CANCEL, maker, Orders.getPrice(base, maker), search.getQuantity(maker));
   }
 
-  /** Returns the maker's price. */
-  private int takeQuantity(int kind, long maker, int quantity) {
+  private void takeQuantity(int kind, long maker, int price, int quantity) {
     long base = this.base;
-    int rank = (int) Orders.getQueuedRank(base, maker);
-    int price = PriceTrie.toPrice(rank);
-    int makerFirm = Orders.getFirm(base, maker);
     workUnits++;
     events.add(
         kind,
         step,
         firm,
         orderId,
-        makerFirm,
+        Orders.getFirm(base, maker),
         Orders.getId(base, maker),
-        rank >>> 31,
+        Orders.getSide(base, maker),
         price,
         quantity);
     store.takeQuantity(maker, quantity);
-    return price;
   }
 
   private int suspend(Phase nextPhase) {

@@ -93,16 +93,15 @@ public final class OrderBook implements AutoCloseable {
     base = memory.getBaseAddress();
     records = new StepRecords(base);
     batchEvents = new EventBatch(getMaxEventsPerRound(settings));
-    var table = new OrderTable(base, capacity);
     pages = new PricePages(base, layout, capacity);
     var prefetcher = new Prefetcher(base);
     search = new OrderSearch(base);
     warmer = new YoungMemoryWarmer(base, search);
     nursery = new Nursery(base);
     removals = new RemovalLog(base);
-    linker = new OrderLinker(base, nursery, table, removals, search, pages, prefetcher);
+    linker = new OrderLinker(base, nursery, removals, search, pages, prefetcher);
     linkPolicy = new LinkPolicy(base, nursery, linker, linkParameters);
-    maintenance = new Maintenance(base, nursery, table, removals, linker, pages, prefetcher);
+    maintenance = new Maintenance(base, nursery, removals, linker, pages, prefetcher);
     passiveLimits = new PassiveLimits(base, controls);
     store = new OrderStore(base, nursery, removals, passiveLimits);
     matcher = new Matcher(base, search, linker, store, capacity, batchEvents, controls.getBand());
@@ -111,7 +110,6 @@ public final class OrderBook implements AutoCloseable {
         new Batch(
             base,
             nursery,
-            table,
             removals,
             store,
             linker,
@@ -121,9 +119,8 @@ public final class OrderBook implements AutoCloseable {
             prefetcher);
     snapshot =
         new BookSnapshot(
-            base, settings, controls, search, store, table, linker, pages, passiveLimits);
+            base, settings, controls, search, store, linker, pages, passiveLimits);
     memory.clear(Layout.OPERATIONS, Layout.NURSERY);
-    BatchDecoder.initializeTable(base);
     reset();
     resultRecord = records.getRecord(0);
   }
@@ -478,8 +475,10 @@ public final class OrderBook implements AutoCloseable {
     memory.clear(Layout.NURSERY, layout.sizeBytes);
     BookMemory.putLong(base, Layout.NODE_ORIGIN, layout.nodeOrigin);
     FirmTable.initialize(base, settings.firmCount());
+    OrderTable.initialize(base, settings.bookCapacity());
     pages.initialize();
     Orders.chooseMultipliers(base, hashSeed);
+    BatchDecoder.initializeTable(base);
     store.initialize();
     nursery.initialize();
     removals.clearEntries();

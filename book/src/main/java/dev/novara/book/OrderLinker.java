@@ -6,12 +6,10 @@ import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
-import static dev.novara.book.Layout.BEST_ORDERS;
 import static dev.novara.book.Layout.FIRM_LINKS;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
 import static dev.novara.book.Layout.LISTED_BIT;
-import static dev.novara.book.Layout.NEAR_INTERVAL;
 import static dev.novara.book.Layout.NEAR_LIST;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.ORDER_BYTES;
@@ -21,6 +19,7 @@ import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.QUEUED_BIT;
 import static dev.novara.book.Layout.RANK;
 import static dev.novara.book.Layout.SURVIVOR_LIST;
+import static dev.novara.book.Layout.UNCACHED_BYTES;
 import static dev.novara.book.Layout.UNCACHED_LIST;
 import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
@@ -40,7 +39,6 @@ final class OrderLinker {
 
   private final long base;
   private final Nursery nursery;
-  private final OrderTable table;
   private final RemovalLog removals;
   private final OrderSearch search;
   private final PricePages pages;
@@ -55,22 +53,18 @@ final class OrderLinker {
   /** The offset in the near list of the first order that has not been queued. */
   private long nearOffset;
 
-  private long uncachedBytes;
-
   /** The count of steps that have needed the backlog, modulo 2^32. */
   private int demandCount;
 
   OrderLinker(
       long base,
       Nursery nursery,
-      OrderTable table,
       RemovalLog removals,
       OrderSearch search,
       PricePages pages,
       Prefetcher prefetcher) {
     this.base = base;
     this.nursery = nursery;
-    this.table = table;
     this.removals = removals;
     this.search = search;
     this.pages = pages;
@@ -102,7 +96,7 @@ final class OrderLinker {
   void rollBack() {
     linkPosition = Math.min(linkPosition, nursery.getCommittedPosition());
     startBatch(0);
-    forgetBestOrders();
+    BestOrders.forgetAll(base);
   }
 
   int getDemandCount() {
@@ -124,35 +118,39 @@ final class OrderLinker {
     } else {
       sellHorizon = rank;
     }
-    forgetBestOrders();
+    BestOrders.forgetAll(base);
     int minPrice = PriceTrie.toPrice((int) buyHorizon);
-    PassiveLimits.setInterval(base, NEAR_INTERVAL, minPrice, PriceTrie.toPrice((int) sellHorizon));
+    BatchDecoder.setNearPrices(base, minPrice, PriceTrie.toPrice((int) sellHorizon));
   }
 
   /** Returns the best order of {@code side} among those of the earlier steps, or NULL. */
   long findBestOrder(int side) {
     queueNearOrders();
-    long order = getUnsignedInt(base, getBestOrderField(side));
-    if (order == NULL) {
-      return checkHorizon(side, search.findBestOrder(side));
+    long order = BestOrders.getOrder(base, side);
+    return Orders.getQuantity(base, order) != 0 ? order : searchBestOrder(side, order);
+  }
+
+  /** Returns the best order of {@code side}, given the dead {@code lastBest} or NULL. */
+  long searchBestOrder(int side, long lastBest) {
+    long order =
+        lastBest != NULL
+            ? search.findNextOrder(lastBest)
+            : search.findOrderFrom(
+                Math.max(BestOrders.getRank(base, side), PassiveLimits.getBound(base, side)));
+    long rank = getRank(side, order);
+    if (rank > getHorizon(side)) {
+      removeHorizons();
+      order = search.findBestOrder(side);
+      rank = getRank(side, order);
     }
-    return Orders.getQuantity(base, order) != 0 ? order : findNextBestOrder(side, order);
-  }
-
-  /** Returns the best order of {@code side}, directly after the removal of {@code lastBest}. */
-  long findNextBestOrder(int side, long lastBest) {
-    return checkHorizon(side, search.findNextOrder(lastBest));
-  }
-
-  /** Must follow each change of a horizon or a queue, except for removals of quantity. */
-  void forgetBestOrders() {
-    putLong(base, BEST_ORDERS, NULL);
+    BestOrders.setOrder(base, order, rank);
+    return order;
   }
 
   /** Queues the near orders of the earlier steps. */
   void queueNearOrders() {
     if (getUnsignedInt(base, nearOffset + NEAR_LIST) < nursery.getStepOrder()) {
-      runNearPass();
+      nearOffset = runNearPass(base, nearOffset, nursery.getStepOrder());
       finishQueueing();
     }
   }
@@ -198,7 +196,7 @@ final class OrderLinker {
 
   /** Moves the listed survivors into the table. They lay before {@code endPosition}. */
   void promoteOrders(long survivorBytes, long endPosition) {
-    runPromotionPass(survivorBytes);
+    runPromotionPass(base, survivorBytes);
     finishQueueing();
     linkPosition = Math.max(linkPosition, endPosition);
   }
@@ -209,19 +207,8 @@ final class OrderLinker {
     finishQueueing();
   }
 
-  private static long getBestOrderField(int side) {
-    return BEST_ORDERS + (long) side * Integer.BYTES;
-  }
-
-  /** Returns the best order of {@code side}, given the best that is queued. */
-  private long checkHorizon(int side, long order) {
-    long rank = order == NULL ? PriceTrie.getWorstRank(side) : Orders.getQueuedRank(base, order);
-    if (rank > getHorizon(side)) {
-      removeHorizons();
-      order = search.findBestOrder(side);
-    }
-    putInt(base, getBestOrderField(side), order);
-    return order;
+  private long getRank(int side, long order) {
+    return order == NULL ? PriceTrie.getWorstRank(side) : Orders.getQueuedRank(base, order);
   }
 
   private void removeHorizons() {
@@ -239,50 +226,45 @@ final class OrderLinker {
 
   private void linkChunk(long maxEndPosition) {
     long endPosition = Nursery.getScanEnd(linkPosition, maxEndPosition);
-    runLinkPass(Nursery.runSurvivorPass(base, linkPosition, endPosition));
+    runLinkPass(base, Nursery.runSurvivorPass(base, linkPosition, endPosition));
     finishQueueing();
     linkPosition = endPosition;
   }
 
-  private void runNearPass() {
-    long base = this.base;
-    long endOrder = nursery.getStepOrder();
-    long offset = nearOffset;
+  /** Queues the near orders before {@code endOrder}, and returns the offset of the next. */
+  private static long runNearPass(long base, long offset, long endOrder) {
     for (long order; (order = getUnsignedInt(base, offset + NEAR_LIST)) < endOrder; offset += 4) {
       int quantity = Orders.getQuantity(base, order);
       long owner = Orders.getOwner(base, order);
       if (quantity != 0 && owner < QUEUED_BIT) {
         putShort(base, order + OWNER, owner | QUEUED_BIT);
-        queueNode(base, Orders.getNode(base, order), Orders.getNurseryRank(base, order), quantity);
+        queueYoungOrder(base, order, owner, quantity);
       }
     }
-    nearOffset = offset;
+    return offset;
   }
 
-  private void runLinkPass(long survivorBytes) {
-    long base = this.base;
-    for (long item = 0; item != survivorBytes; item += ITEM_BYTES) {
-      long order = getUnsignedInt(base, item + SURVIVOR_LIST);
-      long node = Orders.getNode(base, order);
+  private static void runLinkPass(long base, long survivorBytes) {
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      long order = getUnsignedInt(item, SURVIVOR_LIST);
       long owner = Orders.getOwner(base, order);
       putShort(base, order + OWNER, owner | LISTED_BIT | QUEUED_BIT);
-      FirmTable.appendNode(base, node, FirmTable.getRecord(owner));
+      FirmTable.appendNode(base, Orders.getNode(base, order), FirmTable.getRecord(owner));
       if (owner < QUEUED_BIT) {
-        queueNode(base, node, Orders.getNurseryRank(base, order), Orders.getQuantity(base, order));
+        queueYoungOrder(base, order, owner, Orders.getQuantity(base, order));
       }
     }
   }
 
-  private void runPromotionPass(long survivorBytes) {
-    long base = this.base;
-    for (long item = 0; item != survivorBytes; item += ITEM_BYTES) {
-      long source = getUnsignedInt(base, item + SURVIVOR_LIST);
-      long bucket = getUnsignedInt(base, item + SURVIVOR_LIST + 4);
+  /** A survivor that is not queued is far, so it is no side's best order. */
+  private static void runPromotionPass(long base, long survivorBytes) {
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      long source = getUnsignedInt(item, SURVIVOR_LIST);
+      long bucket = getUnsignedInt(item, SURVIVOR_LIST + 4);
       long owner = Orders.getOwner(base, source);
       int quantity = Orders.getQuantity(base, source);
-      long node =
-          Orders.getNode(
-              base, table.addOrder(bucket, getLong(base, source + KEY), quantity, owner));
+      long order = OrderTable.addOrder(base, bucket, getLong(base, source + KEY), quantity, owner);
+      long node = Orders.getNode(base, order);
       putLong(base, source + KEY, 0);
       putInt(base, source + QUANTITY, 0);
       if ((owner & LISTED_BIT) == 0) {
@@ -291,7 +273,7 @@ final class OrderLinker {
         Orders.moveLinks(base, Orders.getNode(base, source) + FIRM_LINKS, node + FIRM_LINKS);
       }
       if (owner < QUEUED_BIT) {
-        queueNode(base, node, Orders.getNurseryRank(base, source), quantity);
+        queueNode(base, node, Orders.getNurseryRank(base, source, owner), quantity);
       } else {
         long sourceNode = Orders.getNode(base, source);
         putLong(base, node + RANK, getLong(base, sourceNode + RANK));
@@ -300,24 +282,31 @@ final class OrderLinker {
     }
   }
 
+  private static void queueYoungOrder(long base, long order, long owner, int quantity) {
+    long rank = Orders.getNurseryRank(base, order, owner);
+    BestOrders.offerOrder(base, order, rank);
+    queueNode(base, Orders.getNode(base, order), rank, quantity);
+  }
+
   /** Appends {@code node} to its leaf if that is cached, and otherwise to the uncached list. */
-  private void queueNode(long base, long node, long rank, int quantity) {
+  private static void queueNode(long base, long node, long rank, int quantity) {
     putInt(base, node + RANK, rank);
     long cached = getLong(base, PriceTrie.getCacheEntry(rank));
     if ((int) cached == (int) rank) {
       PriceTotals.addToTotal(base, cached >>> 32, PriceTotals.packOrder(quantity));
       PriceTrie.appendNode(base, node, cached >>> 32);
     } else {
-      putLong(base, uncachedBytes + UNCACHED_LIST, node | PriceTrie.getDirectoryEntry(rank) << 32);
-      uncachedBytes += ITEM_BYTES;
+      long item = getLong(base, UNCACHED_BYTES);
+      putLong(base, item + UNCACHED_LIST, node | PriceTrie.getDirectoryEntry(rank) << 32);
+      putLong(base, UNCACHED_BYTES, item + ITEM_BYTES);
     }
   }
 
   private void finishQueueing() {
-    forgetBestOrders();
+    long uncachedBytes = getLong(base, UNCACHED_BYTES);
     if (uncachedBytes != 0) {
       queueUncachedNodes(uncachedBytes);
-      uncachedBytes = 0;
+      putLong(base, UNCACHED_BYTES, 0);
     }
   }
 

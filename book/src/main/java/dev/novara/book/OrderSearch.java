@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.Layout.FIRM_LINKS;
 import static dev.novara.book.Layout.LEAF;
@@ -61,16 +62,25 @@ final class OrderSearch {
 
   /** Returns the successor by priority of a queued order, which can be a tombstone, or NULL. */
   long findNextOrder(long order) {
-    long base = this.base;
     long node = Orders.getNode(base, order);
+    long next = findNextAtPrice(base, node);
+    return next != NULL
+        ? next
+        : findOrderInLeaves(getUnsignedInt(base, node + LEAF), getUnsignedInt(base, node + RANK) + 1);
+  }
+
+  /** Returns the next live order with the price of the queued {@code node}, or NULL. */
+  static long findNextAtPrice(long base, long node) {
     long leaf = getUnsignedInt(base, node + LEAF);
-    long rank = getUnsignedInt(base, node + RANK);
+    int rank = getInt(base, node + RANK);
     while ((node = getUnsignedInt(base, node + NEXT)) != leaf) {
-      if (getUnsignedInt(base, node + RANK) == rank && Orders.getQuantityOfNode(base, node) != 0) {
-        return Orders.getOrderOfNode(base, node);
+      long order = Orders.getOrderOfNode(base, node);
+      // The record is loaded first, so that its miss overlaps that of the node.
+      if (Orders.getQuantity(base, order) != 0 && getInt(base, node + RANK) == rank) {
+        return order;
       }
     }
-    return findOrderInLeaves(leaf, rank + 1);
+    return NULL;
   }
 
   /** Returns the first order from {@code leaf} on with at least {@code minRank}, or NULL. */
@@ -133,7 +143,7 @@ final class OrderSearch {
     return quantity;
   }
 
-  private long findOrderFrom(long minRank) {
+  long findOrderFrom(long minRank) {
     return findOrderInLeaves(PriceTrie.findLeaf(base, minRank), minRank);
   }
 

@@ -3,10 +3,8 @@ package dev.novara.book;
 import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.putInt;
-import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
 import static dev.novara.book.Layout.ADD_LIST;
-import static dev.novara.book.Layout.DEFERRED_STEPS;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
 import static dev.novara.book.Layout.QUANTITY;
@@ -27,9 +25,6 @@ final class OrderStore {
 
   private int orderCount;
 
-  /** The step after the last one with a deferred order, or 0. */
-  private long deferredEndStep;
-
   OrderStore(long base, Nursery nursery, RemovalLog removals, PassiveLimits limits) {
     this.base = base;
     this.nursery = nursery;
@@ -39,7 +34,6 @@ final class OrderStore {
 
   void initialize() {
     orderCount = 0;
-    deferredEndStep = 0;
   }
 
   int getOrderCount() {
@@ -82,36 +76,7 @@ final class OrderStore {
     long record = getRecord(order);
     putInt(base, order + QUANTITY, 0);
     putInt(record, StepRecords.COUNTED_FLAG, isCounted ? 1 : 0);
-    long step = record - StepRecords.getRecordOfStep(base, 0);
-    long word = getDeferredWord(step);
-    putLong(base, word, getLong(base, word) | 1L << (step >>> StepRecords.RECORD_SHIFT));
-    deferredEndStep = Math.max(deferredEndStep, step + StepRecords.RECORD_BYTES);
-  }
-
-  /**
-   * Returns the first step from {@code firstStep} on with a deferred order, but at most a limit.
-   */
-  long findDeferredStep(long firstStep, long maxStep) {
-    if (firstStep >= deferredEndStep) {
-      return maxStep;
-    }
-    long word = getDeferredWord(firstStep);
-    long bits = getLong(base, word) & -1L << (firstStep >>> StepRecords.RECORD_SHIFT);
-    while (bits == 0) {
-      word += Long.BYTES;
-      bits = getLong(base, word);
-    }
-    long index = (word - DEFERRED_STEPS) * Byte.SIZE + Long.numberOfTrailingZeros(bits);
-    return Math.min(maxStep, index * StepRecords.RECORD_BYTES);
-  }
-
-  void clearDeferredSteps() {
-    if (deferredEndStep != 0) {
-      for (long word = getDeferredWord(deferredEndStep); word >= DEFERRED_STEPS; word -= 8) {
-        putLong(base, word, 0);
-      }
-      deferredEndStep = 0;
-    }
+    GeneralSteps.addRecord(base, record);
   }
 
   /** Ends the count of a new order that is not linked. Returns whether it was counted. */
@@ -148,7 +113,7 @@ final class OrderStore {
     long minRank = maxRank & PriceTrie.NO_RANK;
     long endOrder = nursery.getEndOrder();
     for (long later = order + ORDER_BYTES; later < endOrder; later += ORDER_BYTES) {
-      long offset = Orders.getNurseryRank(base, later) - minRank;
+      long offset = Orders.getNurseryRank(base, later, Orders.getOwner(base, later)) - minRank;
       if (Long.compareUnsigned(offset, maxRank - minRank) <= 0
           && Orders.getQuantity(base, later) != 0) {
         deferOrder(later, true);
@@ -160,9 +125,5 @@ final class OrderStore {
   /** Returns the step's record of a new order. */
   private long getRecord(long order) {
     return getLong(base, ((order - nursery.getFirstOrder()) >>> 1) + ADD_LIST);
-  }
-
-  private static long getDeferredWord(long step) {
-    return (step >>> (StepRecords.RECORD_SHIFT + 6)) * Long.BYTES + DEFERRED_STEPS;
   }
 }

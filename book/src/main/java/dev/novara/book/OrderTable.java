@@ -9,13 +9,14 @@ import static dev.novara.book.BookMemory.getUnsignedShort;
 import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
+import static dev.novara.book.Layout.BUCKET_COUNT;
 import static dev.novara.book.Layout.CHAIN;
-import static dev.novara.book.Layout.FIRM_MASK;
 import static dev.novara.book.Layout.FIRM_MULTIPLIER;
 import static dev.novara.book.Layout.ID_MULTIPLIER;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
 import static dev.novara.book.Layout.LISTED_BIT;
+import static dev.novara.book.Layout.NODE_BYTES;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
@@ -41,18 +42,19 @@ final class OrderTable {
   private static final int DISPLACED = 1;
   private static final int ONE_OVERFLOW = 2;
 
-  private final long base;
-  private final long bucketCount;
-
-  OrderTable(long base, int capacity) {
-    this.base = base;
-    bucketCount = getSizeBytes(capacity) / BUCKET_BYTES;
-  }
+  private OrderTable() {}
 
   /** Two slots for each order, so that all can be tombstones while as many others are live. */
+  static long countBuckets(int capacity) {
+    return ((long) capacity + Math.min(capacity, OrderBook.MAX_STEPS_PER_ROUND)) / 2 + 1;
+  }
+
   static long getSizeBytes(int capacity) {
-    long recordCount = (long) capacity + Math.min(capacity, OrderBook.MAX_STEPS_PER_ROUND);
-    return (recordCount / 2 + 1) * BUCKET_BYTES;
+    return countBuckets(capacity) * BUCKET_BYTES;
+  }
+
+  static void initialize(long base, int capacity) {
+    putLong(base, BUCKET_COUNT, countBuckets(capacity));
   }
 
   static long computeKey(long base, long firm, long id) {
@@ -60,9 +62,9 @@ final class OrderTable {
   }
 
   /** Returns the live order with {@code firm} and {@code key}, or NULL. */
-  long findOrder(int firm, long key) {
-    long bucket = getHomeBucket(key);
-    for (long probeCount = 0; probeCount != bucketCount; probeCount++) {
+  static long findOrder(long base, int firm, long key) {
+    long bucket = getHomeBucket(base, key);
+    for (long probeCount = getLong(base, BUCKET_COUNT); probeCount != 0; probeCount--) {
       for (long order = bucket; order != bucket + BUCKET_BYTES; order += ORDER_BYTES) {
         if (getLong(base, order + KEY) == key && Orders.isLiveOrderOf(base, order, firm)) {
           return order;
@@ -71,15 +73,14 @@ final class OrderTable {
       if (getUnsignedShort(base, bucket + CHAIN) < ONE_OVERFLOW) {
         break;
       }
-      bucket = getNextBucket(bucket);
+      bucket = getNextBucket(base, bucket);
     }
     return NULL;
   }
 
   /** Loads the bucket of each miss with few instructions, so that all cache misses overlap. */
-  int runBucketPass(long lastItem, long missBits) {
-    long base = this.base;
-    long bucketCount = this.bucketCount;
+  static int runBucketPass(long base, long lastItem, long missBits) {
+    long bucketCount = getLong(base, BUCKET_COUNT);
     int sum = 0;
     for (; missBits != 0; missBits &= missBits - 1) {
       long item = lastItem - (long) Long.numberOfTrailingZeros(missBits) * ITEM_BYTES;
@@ -111,70 +112,74 @@ final class OrderTable {
   }
 
   /** Notes each survivor's bucket, appends it to the prefetch list, and returns that one's size. */
-  long runSurvivorListingPass(long survivorBytes, long prefetchBytes) {
-    long base = this.base;
-    long bucketCount = this.bucketCount;
-    for (long item = 0; item != survivorBytes; item += ITEM_BYTES) {
-      long order = getUnsignedInt(base, item + SURVIVOR_LIST);
+  static long runSurvivorListingPass(long base, long survivorBytes, long prefetchBytes) {
+    long bucketCount = getLong(base, BUCKET_COUNT);
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      long order = getUnsignedInt(item, SURVIVOR_LIST);
       long bucket = computeHomeBucket(getLong(base, order + KEY), bucketCount);
-      putInt(base, item + SURVIVOR_LIST + 4, bucket);
-      putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
-      prefetchBytes += Integer.BYTES;
+      putInt(item, SURVIVOR_LIST + 4, bucket);
+      prefetchBytes = listBucket(base, bucket, prefetchBytes);
     }
     return prefetchBytes;
   }
 
+  /** Appends a bucket and the nodes of its two likeliest records to the prefetch list. */
+  static long listBucket(long base, long bucket, long prefetchBytes) {
+    long node = Orders.getNode(base, bucket);
+    putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
+    putInt(base, prefetchBytes + PREFETCH_LIST + 4, node);
+    putInt(base, prefetchBytes + PREFETCH_LIST + 8, node + 2 * NODE_BYTES - Integer.BYTES);
+    return prefetchBytes + 3 * Integer.BYTES;
+  }
+
   /** Fills the first free record from the home {@code bucket} on. The caller links its node. */
-  long addOrder(long bucket, long key, int quantity, long owner) {
-    long base = this.base;
+  static long addOrder(long base, long bucket, long key, int quantity, long owner) {
     long slot = findFreeSlot(base, bucket);
-    long order = slot == BUCKET_SLOTS ? claimDisplacedRecord(bucket) : bucket + slot * ORDER_BYTES;
+    long order =
+        slot == BUCKET_SLOTS ? claimDisplacedRecord(base, bucket) : bucket + slot * ORDER_BYTES;
     putLong(base, order + KEY, key);
     putInt(base, order + QUANTITY, quantity);
     putShort(base, order + OWNER, owner | LISTED_BIT | QUEUED_BIT);
     return order;
   }
 
-  /** Frees a dead record of either generation. One of the nursery keeps its firm, for lookups. */
-  void freeRecord(long order) {
-    long base = this.base;
-    long tableMask = ~((order - TABLE) >> 63);
-    putShort(base, order + OWNER, Orders.getOwner(base, order) & FIRM_MASK & ~tableMask);
-    // A chain entry of the nursery is even.
+  /** Frees a dead record. */
+  static void freeRecord(long base, long order) {
+    putShort(base, order + OWNER, 0);
     if ((getUnsignedByte(base, order + CHAIN) & DISPLACED) != 0) {
-      releaseDisplacedRecord(order);
+      releaseDisplacedRecord(base, order);
     }
   }
 
-  long getHomeBucket(long key) {
-    return computeHomeBucket(key, bucketCount);
+  static long getHomeBucket(long base, long key) {
+    return computeHomeBucket(key, getLong(base, BUCKET_COUNT));
   }
 
-  private static long computeHomeBucket(long key, long bucketCount) {
+  static long computeHomeBucket(long key, long bucketCount) {
     long hash = Integer.toUnsignedLong((int) (key ^ key >>> 32) * BUCKET_MULTIPLIER);
     return TABLE + ((hash * bucketCount) >>> 32) * BUCKET_BYTES;
   }
 
-  private long claimDisplacedRecord(long bucket) {
+  private static long claimDisplacedRecord(long base, long bucket) {
     long slot;
     do {
-      addToChainField(bucket, ONE_OVERFLOW);
-      bucket = getNextBucket(bucket);
+      addToChainField(base, bucket, ONE_OVERFLOW);
+      bucket = getNextBucket(base, bucket);
       slot = findFreeSlot(base, bucket);
     } while (slot == BUCKET_SLOTS);
-    addToChainField(bucket + slot * ORDER_BYTES, DISPLACED);
+    addToChainField(base, bucket + slot * ORDER_BYTES, DISPLACED);
     return bucket + slot * ORDER_BYTES;
   }
 
-  private void releaseDisplacedRecord(long order) {
-    long bucket = getHomeBucket(getLong(base, order + KEY));
-    for (; bucket != (order & -BUCKET_BYTES); bucket = getNextBucket(bucket)) {
-      addToChainField(bucket, -ONE_OVERFLOW);
+  private static void releaseDisplacedRecord(long base, long order) {
+    long bucket = getHomeBucket(base, getLong(base, order + KEY));
+    for (; bucket != (order & -BUCKET_BYTES); bucket = getNextBucket(base, bucket)) {
+      addToChainField(base, bucket, -ONE_OVERFLOW);
     }
-    addToChainField(order, -DISPLACED);
+    addToChainField(base, order, -DISPLACED);
   }
 
-  private void addToChainField(long order, int delta) {
+  private static void addToChainField(long base, long order, int delta) {
     putShort(base, order + CHAIN, getUnsignedShort(base, order + CHAIN) + delta);
   }
 
@@ -187,8 +192,8 @@ final class OrderTable {
     return used0 + used1 + used2 + used3;
   }
 
-  private long getNextBucket(long bucket) {
+  private static long getNextBucket(long base, long bucket) {
     long next = bucket + BUCKET_BYTES;
-    return next == TABLE + bucketCount * BUCKET_BYTES ? TABLE : next;
+    return next == TABLE + getLong(base, BUCKET_COUNT) * BUCKET_BYTES ? TABLE : next;
   }
 }

@@ -105,9 +105,9 @@ final class Orders {
   }
 
   /** Returns the rank of a nursery order whose price is positive. */
-  static long getNurseryRank(long base, long order) {
-    return PriceTrie.toRank(
-        getUnsignedInt(base, getNurseryPriceField(order)), getSide(base, order));
+  static long getNurseryRank(long base, long order, long owner) {
+    long side = owner >>> SIDE_SHIFT & OrderFlags.SELL;
+    return PriceTrie.toRank(getUnsignedInt(base, getNurseryPriceField(order)), side);
   }
 
   /** Returns the rank of an order that is queued. */

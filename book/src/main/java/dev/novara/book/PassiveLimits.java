@@ -52,23 +52,17 @@ final class PassiveLimits {
   }
 
   static boolean containsPrice(long base, long interval, int price) {
-    return Integer.compareUnsigned(price - getInt(base, interval), getInt(base, interval + 4)) < 0;
-  }
-
-  /** Returns 1 if the interval contains {@code price}, and otherwise 0, without a branch. */
-  static long countPrice(long base, long interval, int price) {
-    long index = Integer.toUnsignedLong(price - getInt(base, interval));
-    return (index - getUnsignedInt(base, interval + 4)) >>> 63;
+    return price >= getInt(base, interval) && price <= getInt(base, interval + 4);
   }
 
   static void setInterval(long base, long interval, long firstPrice, long lastPrice) {
-    putInt(base, interval, firstPrice);
-    putInt(base, interval + 4, Math.max(0, lastPrice - firstPrice + 1));
+    putInt(base, interval, Math.min(firstPrice, Integer.MAX_VALUE));
+    putInt(base, interval + 4, firstPrice > lastPrice ? -1 : lastPrice);
   }
 
   /** Returns the most aggressive price of {@code side} in the taker interval. */
   static int getTakerLimit(long base, int side) {
-    return getInt(base, TAKER_INTERVAL) + ((getInt(base, TAKER_INTERVAL + 4) - 1) & (side - 1));
+    return getInt(base, TAKER_INTERVAL + (long) (side ^ SELL) * Integer.BYTES);
   }
 
   static long getBound(long base, int side) {

@@ -20,12 +20,11 @@ final class Prefetcher {
     this.base = base;
   }
 
-  /** Appends both ends of the order's node, which can span two lines. Returns the list's size. */
-  static long listNode(long base, long order, long prefetchBytes) {
+  /** Writes both ends of the order's node, which can span two lines, at an offset of the list. */
+  static void writeNode(long base, long order, long offset) {
     long node = Orders.getNode(base, order);
-    putInt(base, prefetchBytes + PREFETCH_LIST, node);
-    putInt(base, prefetchBytes + PREFETCH_LIST + 4, node + NODE_BYTES - Integer.BYTES);
-    return prefetchBytes + 2 * Integer.BYTES;
+    putInt(base, offset + PREFETCH_LIST, node);
+    putInt(base, offset + PREFETCH_LIST + 4, node + NODE_BYTES - Integer.BYTES);
   }
 
   /** Uses {@code sum}, the result of other prefetching loads. */

@@ -6,6 +6,7 @@ import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
 import static dev.novara.book.Layout.DAY_BIT;
+import static dev.novara.book.Layout.FIRM_MASK;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
@@ -44,23 +45,34 @@ final class RemovalLog {
     this.base = base;
   }
 
-  /** Sets the quantity of a live order to 0, and writes the entry at {@code entry} + REMOVALS. */
-  static void removeOrder(long base, long entry, long order, long owner, int quantity) {
+  /**
+   * Sets the quantity of a live order to 0, and writes the entry at {@code entry} + REMOVALS.
+   *
+   * @param flags has the flags of the order's owner field
+   */
+  static void removeOrder(long base, long entry, long order, int firm, int flags, int quantity) {
     putInt(base, order + QUANTITY, 0);
-    putInt(entry, REMOVALS, order + (owner >>> QUEUED_SHIFT) * TOMBSTONE);
     putInt(entry, REMOVALS + 4, quantity);
-    FirmTable.addToOrderCount(base, FirmTable.getRecord(owner), -1);
+    putInt(entry, REMOVALS, (int) order + (flags >>> QUEUED_SHIFT) * TOMBSTONE);
+    FirmTable.addToOrderCount(base, FirmTable.getRecordOfFirm(firm), -1);
   }
 
-  /** Copies the entries of tombstones to their list, and returns its size. */
-  static long runTombstonePass(long base, long item, long endItem) {
-    long tombstoneBytes = 0;
-    for (; item != endItem; item += ITEM_BYTES) {
-      long entry = getLong(base, item + REMOVALS);
-      putLong(base, tombstoneBytes + TOMBSTONES, entry);
-      tombstoneBytes += entry & TOMBSTONE;
+  /** Reads the entries by fours, and so up to three beyond {@code endItem}. */
+  private static long runTombstonePass(long base, long firstItem, long endItem) {
+    long next = base;
+    long end = base + firstItem + ((endItem - firstItem + 3 * ITEM_BYTES) & -4 * ITEM_BYTES);
+    for (long item = base + firstItem; item != end; item += 4 * ITEM_BYTES) {
+      next = appendIfTombstone(getLong(item, REMOVALS), next);
+      next = appendIfTombstone(getLong(item, REMOVALS + ITEM_BYTES), next);
+      next = appendIfTombstone(getLong(item, REMOVALS + 2 * ITEM_BYTES), next);
+      next = appendIfTombstone(getLong(item, REMOVALS + 3 * ITEM_BYTES), next);
     }
-    return tombstoneBytes;
+    return next - base;
+  }
+
+  private static long appendIfTombstone(long entry, long next) {
+    putLong(next, TOMBSTONES, entry);
+    return next + (entry & TOMBSTONE);
   }
 
   static long getOrder(long entry) {
@@ -72,6 +84,17 @@ final class RemovalLog {
     if ((entry & SUBTRACTED) == 0) {
       PriceTotals.addToNodeLeaf(base, node, -PriceTotals.packOrder(entry >>> 32));
     }
+  }
+
+  /**
+   * Copies the tombstones among a chunk of the entries to their list, and returns its size. Only
+   * the last chunk may have a count of entries that is no multiple of four.
+   */
+  long listTombstones(long firstItem, long endItem) {
+    putLong(base, sizeBytes + REMOVALS, 0);
+    putLong(base, sizeBytes + REMOVALS + ITEM_BYTES, 0);
+    putLong(base, sizeBytes + REMOVALS + 2 * ITEM_BYTES, 0);
+    return runTombstonePass(base, firstItem, endItem);
   }
 
   long getSizeBytes() {
@@ -90,7 +113,8 @@ final class RemovalLog {
     sizeBytes = item + ITEM_BYTES;
     int remainingQuantity = Orders.getQuantity(base, order) - quantity;
     if (remainingQuantity == 0) {
-      removeOrder(base, base + item, order, Orders.getOwner(base, order), quantity);
+      int owner = (int) Orders.getOwner(base, order);
+      removeOrder(base, base + item, order, owner & FIRM_MASK, owner, quantity);
       return true;
     }
     putLong(base, item + REMOVALS, order | (long) quantity << 32);

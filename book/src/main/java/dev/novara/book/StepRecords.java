@@ -19,7 +19,7 @@ import org.agrona.UnsafeApi;
  * <pre>
  * input       0  the four words of a StepBatch entry
  * output      0  result detail                16  the firm's earlier last id
- *             8  the sizes of the add, the remove and the general list after it, 16 bits each
+ *             8  the sizes of the add and the remove list after it, 16 bits each
  *            14  result code, 16 bits
  * </pre>
  */
@@ -145,11 +145,6 @@ public final class StepRecords {
   /** Returns the first item of the remove list that belongs to this step or a later one. */
   static long getRemoveItem(long record) {
     return getChar(record + LIST_SIZES + 2);
-  }
-
-  /** Returns the first item of the general list that belongs to this step or a later one. */
-  static long getGeneralItem(long record) {
-    return getChar(record + LIST_SIZES + 4);
   }
 
   static void setResultCode(long record, int resultCode) {

@@ -73,15 +73,19 @@ final class StepRules {
   }
 
   /**
-   * Applies {@code record} and returns true if it is an {@code ioc} or a {@code market} order that
-   * the copies in {@link PassiveLimits} prove valid. It is a shortcut of {@link #applyStep}.
+   * Applies {@code record} and returns true if it is an {@code ioc}, a {@code market} or a {@code
+   * limit} order that the copies in {@link PassiveLimits} prove valid. It is a shortcut of {@link
+   * #applyStep}.
+   *
+   * @param order the nursery record of a {@code limit} order, which must be counted
    */
-  boolean tryApplyTaker(long record, long step) {
+  boolean tryApplyTaker(long record, long step, long order) {
     long base = this.base;
     int type = StepRecords.getType(record);
     int firm = StepRecords.getFirm(record);
     long orderId = StepRecords.getOrderId(record);
-    if ((type | 1) != OrderType.MARKET
+    if (type < OrderType.LIMIT
+        || type > OrderType.MARKET
         || firm >= Limits.MAX_FIRMS
         || orderId <= StepRecords.getEarlierId(record)) {
       return false;
@@ -89,7 +93,7 @@ final class StepRules {
     int flags = StepBatch.unpackFlags(StepRecords.getHeader(record));
     long bestOrder = linker.findBestOrder(~flags & SELL);
     int oppositePrice = Orders.getQueuedPrice(base, bestOrder);
-    int marketMask = OrderType.IOC - type;
+    int marketMask = (OrderType.IOC - type) >> 31;
     int price = StepRecords.getPrice(record) & ~marketMask;
     int notionalPrice = price | (oppositePrice & marketMask);
     price |= PassiveLimits.getTakerLimit(base, flags & SELL) & marketMask;
@@ -102,7 +106,7 @@ final class StepRules {
     }
     matcher.setRequest(step, firm, orderId);
     StepRecords.setResultCode(
-        record, matcher.startOrder(OrderType.IOC, flags, price, quantity, NULL, bestOrder));
+        record, matcher.startOrder(type, flags, price, quantity, order, bestOrder));
     StepRecords.setTradedQuantity(record, matcher.getTradedQuantity());
     return true;
   }

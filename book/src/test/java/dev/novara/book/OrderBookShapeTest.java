@@ -203,7 +203,7 @@ class OrderBookShapeTest {
   @Test
   void stridedKeysKeepHashChainsShort() {
     long multiplier = Nursery.chooseIdMultiplier(new SplittableRandom(1));
-    var table = new OrderTable(0, 2 * ORDER_COUNT);
+    long bucketCount = OrderTable.countBuckets(2 * ORDER_COUNT);
     for (long stride :
         LongStream.concat(
                 LongStream.range(0, 47).map(bitIndex -> 1L << bitIndex),
@@ -212,7 +212,7 @@ class OrderBookShapeTest {
       assertThat(computeMeanProbes(index -> Nursery.getIndexEntry(index * stride * multiplier)))
           .as("nursery, id stride %d", stride)
           .isLessThan(10);
-      assertThat(computeMeanProbes(index -> table.getHomeBucket(index * stride * multiplier)))
+      assertThat(computeMeanProbes(index -> OrderTable.computeHomeBucket(index * stride * multiplier, bucketCount)))
           .as("table, id stride %d", stride)
           .isLessThan(2);
     }
