@@ -122,7 +122,8 @@ final class Batch {
     while (item != endItem) {
       classifyOrder(item);
       item += ITEM_BYTES;
-      item = BatchDecoder.runAdmissionPass(base, item, firstOrder + item * (ORDER_BYTES / ITEM_BYTES));
+      item =
+          BatchDecoder.runAdmissionPass(base, item, firstOrder + item * (ORDER_BYTES / ITEM_BYTES));
     }
     linker.startBatch(getUnsignedInt(base, NEAR_COUNT));
     if (freeCount * ITEM_BYTES < endItem) {
@@ -196,16 +197,27 @@ final class Batch {
         break;
       }
       applyGeneralStep(record, firstStepNumber + (step >>> RECORD_SHIFT));
-      nextStep = step + RECORD_BYTES;
       if (matcher.isPending() || limits.isBandStale()) {
-        discardSteps(nextStep);
+        endBatchAtStep(step);
         break;
       }
+      nextStep = step + RECORD_BYTES;
       removeItem = StepRecords.getRemoveItem(record + RECORD_BYTES);
     }
     // The record of a long order is linked only once that has ended.
     if (!matcher.isPending()) {
       nursery.setStepOrder(nursery.getEndOrder());
+    }
+  }
+
+  /** Discards the steps after {@code step}, and that one too if it was refused. */
+  private void endBatchAtStep(long step) {
+    discardSteps(matcher.tryClearRefusal() ? step : step + RECORD_BYTES);
+    // The firm's count now includes no later step.
+    if (matcher.isAwaitingScan()
+        && FirmTable.getOrderCount(base, StepRecords.getFirm(getRecord(step)))
+            <= Matcher.WORK_BUDGET) {
+      StepRecords.setResultCode(getRecord(step), ResultCode.ACCEPTED);
     }
   }
 
@@ -240,7 +252,7 @@ final class Batch {
     boolean hasOrder = order != getOrderOfStep(record + RECORD_BYTES);
     boolean isCounted = hasOrder && store.withdrawOrder(order);
     boolean isApplied =
-        hasOrder && !isCounted
+        (hasOrder && !isCounted)
             ? rules.tryRestOrder(record, order)
             : rules.tryApplyTaker(record, stepNumber, order);
     if (!isApplied) {

@@ -121,8 +121,7 @@ final class BatchDecoder {
           ADD_INCREMENT | REMOVE_INCREMENT | (keepsQuantity ? GENERAL_FLAG : 0);
       case OrderType.AMEND -> ADD_INCREMENT | REMOVE_INCREMENT | GENERAL_FLAG;
       case OrderType.REDUCE -> REMOVE_INCREMENT | GENERAL_FLAG;
-      case OrderType.IOC, OrderType.MARKET, OrderType.FOK, OrderType.MASS_CANCEL ->
-          GENERAL_FLAG;
+      case OrderType.IOC, OrderType.MARKET, OrderType.FOK, OrderType.MASS_CANCEL -> GENERAL_FLAG;
       default -> 0;
     };
   }
@@ -215,7 +214,8 @@ final class BatchDecoder {
     putInt(base, Orders.getNurseryPriceField(order), price);
     putInt(base, getUnsignedInt(base, NEAR_COUNT) * Integer.BYTES + NEAR_LIST, order);
     addToInt(base, NEAR_COUNT, (int) countNearPrice(row, price));
-    writeOrder(base, record, row, getUnsignedShort(record, 0), StepRecords.getQuantity(record), order);
+    writeOrder(
+        base, record, row, getUnsignedShort(record, 0), StepRecords.getQuantity(record), order);
   }
 
   /** Returns 1 if {@code price} is between the horizons, and otherwise 0, without a branch. */
@@ -224,7 +224,8 @@ final class BatchDecoder {
     return (index - getLong(row, NEAR_PRICE_COUNT)) >>> 63;
   }
 
-  private static void writeOrder(long base, long record, long row, long firm, int quantity, long order) {
+  private static void writeOrder(
+      long base, long record, long row, long firm, int quantity, long order) {
     putInt(base, order + QUANTITY, quantity);
     putShort(base, order + OWNER, (int) firm | getInt(row, OWNER_BITS));
     long key =

@@ -191,7 +191,8 @@ final class BookSnapshot {
         "a bid crosses an ask");
     long key = OrderTable.computeKey(base, firm, id);
     int owner = Orders.packOwner(firm, flags & SELL, flags & DAY);
-    long order = OrderTable.addOrder(base, OrderTable.getHomeBucket(base, key), key, quantity, owner);
+    long order =
+        OrderTable.addOrder(base, OrderTable.getHomeBucket(base, key), key, quantity, owner);
     store.addToCounts(order, 1);
     linker.queueOrder(order, rank, quantity);
     limits.extendBound(rank);

@@ -29,7 +29,7 @@ public final class BookWarmUp implements AutoCloseable {
 
   private final OrderBook book =
       new OrderBook(
-          new VenueSettings(1, FIRM_COUNT, 400), 1, new LinkPolicy.Parameters(0, 0, 1, 2));
+          new VenueSettings(1, FIRM_COUNT, 400), 1, new LinkPolicy.Parameters(0, 0, 1, 2, 24));
   private final SplittableRandom random = new SplittableRandom(1);
   private long lastOrderId;
   private int midPrice;
@@ -43,7 +43,7 @@ public final class BookWarmUp implements AutoCloseable {
       for (int index = 0; index < BATCH_STEPS; index++) {
         writeRequest(book.getRecords().getRecord(index));
       }
-      book.applyBatch(BATCH_STEPS, Integer.MAX_VALUE);
+      book.applyRound(BATCH_STEPS, Integer.MAX_VALUE);
       if (random.nextInt(8) == 0) {
         book.rollback();
       }

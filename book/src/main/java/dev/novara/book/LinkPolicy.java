@@ -8,8 +8,8 @@ import static dev.novara.book.Layout.RANK;
 
 /**
  * Decides in each commit how much of the backlog of {@link OrderLinker} is linked, and moves its
- * horizons. A step that needs the backlog links all of it, and can lose its round. So a backlog
- * grows only under load and at the start of a burst, and not soon after such a step.
+ * horizons. A step that needs a long backlog is refused or loses its round. So a backlog grows only
+ * under load and at the start of a burst, and not soon after such a step.
  */
 final class LinkPolicy {
   /**
@@ -20,9 +20,16 @@ final class LinkPolicy {
    * @param reviewSteps the two horizons are reviewed in turn, with so many steps between reviews
    * @param horizonLeaves a horizon is set behind so many leaves, or twice as many orders of mean
    *     quantity. It is moved back when half of that is no longer within it.
+   * @param roundBacklogOrders a step of a round links or scans no longer backlog. The commit after
+   *     a step that has needed the backlog links this many records more.
    */
-  record Parameters(int minLazySteps, int eagerOrderCount, int reviewSteps, int horizonLeaves) {
-    static final Parameters DEFAULT = new Parameters(3, 1 << 20, 1024, 256);
+  record Parameters(
+      int minLazySteps,
+      int eagerOrderCount,
+      int reviewSteps,
+      int horizonLeaves,
+      int roundBacklogOrders) {
+    static final Parameters DEFAULT = new Parameters(3, 1 << 20, 1024, 256, 128);
   }
 
   /** A commit that reduces the backlog links this many records, and a multiple of its own. */
@@ -80,6 +87,10 @@ final class LinkPolicy {
     reviewRank = NO_RANK;
   }
 
+  long getRoundBacklogBytes() {
+    return (long) parameters.roundBacklogOrders() * ORDER_BYTES;
+  }
+
   /** Takes the next steps for a burst, whose links would miss the caches. */
   void expectBurst() {
     remainingBurstSteps = BURST_STEPS;
@@ -89,6 +100,7 @@ final class LinkPolicy {
   void linkOrders(int stepCount, long orderBytes) {
     long position = nursery.getCommittedPosition();
     if (demandCount != linker.getDemandCount()) {
+      linker.linkBacklog(getRoundBacklogBytes());
       demandCount = linker.getDemandCount();
       eagerEndPosition = position + (long) parameters.eagerOrderCount() * ORDER_BYTES;
     }

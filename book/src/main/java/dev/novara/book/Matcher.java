@@ -1,6 +1,7 @@
 package dev.novara.book;
 
 import static dev.novara.book.BookMemory.getUnsignedInt;
+import static dev.novara.book.Layout.LISTED_BIT;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.RANK;
 
@@ -22,8 +23,16 @@ final class Matcher {
 
   private enum Phase {
     IDLE,
+
+    /**
+     * A fill check that needs a long backlog. It has changed nothing, and its batch discards it.
+     */
+    REFUSED,
     CHECKING_FILL,
     TRADING,
+
+    /** A mass cancel whose first call follows its response. */
+    AWAITING_SCAN,
     CANCELING,
     EXPIRING
   }
@@ -50,7 +59,6 @@ final class Matcher {
   /** The nursery record in which the remainder rests, or NULL if it expires. */
   private long restingOrder;
 
-
   /** The firm whose makers are canceled instead of traded with, or -1. */
   private int preventedFirm;
 
@@ -62,6 +70,9 @@ final class Matcher {
    * In a mass cancel or a close: the next order of {@link #firm} to visit, or NULL after its last.
    */
   private long firmCursor;
+
+  /** In a mass cancel: the firm's live orders before this nursery position are listed. */
+  private long scanPosition;
 
   Matcher(
       long base,
@@ -128,10 +139,9 @@ final class Matcher {
       return ResultCode.WOULD_CROSS;
     }
     if (type == OrderType.FOK) {
-      if (preventsSelfTrade) {
-        linker.requireAllLinks();
+      if (!linker.tryPrepareFillCheck(maxMakerRank, preventsSelfTrade)) {
+        return suspend(Phase.REFUSED);
       }
-      linker.requireTotals(side ^ OrderFlags.SELL, maxMakerRank);
       fillCheck.start(firm, maxMakerRank, quantity, preventsSelfTrade, maker);
       return checkFill();
     }
@@ -141,9 +151,23 @@ final class Matcher {
   /** Cancels the firm's resting orders by ascending id, and returns the result code. */
   int startMassCancel(long step, int firm, long orderId) {
     setRequest(step, firm, orderId);
-    linker.requireAllLinks();
-    firmCursor = search.findFirstOfFirm(firm);
-    return cancelFirmOrders();
+    scanPosition = linker.startScan();
+    if (linker.isBacklogTooLong() && FirmTable.getOrderCount(base, firm) != 0) {
+      return suspend(Phase.AWAITING_SCAN);
+    }
+    return cancelFirstOrders();
+  }
+
+  /** Returns whether the long order is a mass cancel that has not made its first call. */
+  boolean isAwaitingScan() {
+    return phase == Phase.AWAITING_SCAN;
+  }
+
+  /** Returns whether the last step was refused, and then forgets it. */
+  boolean tryClearRefusal() {
+    boolean isRefused = phase == Phase.REFUSED;
+    phase = isRefused ? Phase.IDLE : phase;
+    return isRefused;
   }
 
   /** Cancels all day orders, each as a mass cancel of its firm would, and returns the code. */
@@ -154,7 +178,7 @@ final class Matcher {
     return expireDayOrders();
   }
 
-  /** Continues the long order, and returns true after adding its completion event. */
+  /** Continues the long order, and returns true once it has ended. */
   boolean resume() {
     Phase resumedPhase = phase;
     phase = Phase.IDLE;
@@ -162,12 +186,16 @@ final class Matcher {
         switch (resumedPhase) {
           case CHECKING_FILL -> checkFill();
           case TRADING -> resumeTrade(WORK_BUDGET);
+          case AWAITING_SCAN -> cancelFirstOrders();
           case CANCELING -> cancelFirmOrders();
           case EXPIRING -> expireDayOrders();
-          case IDLE -> throw new IllegalStateException("resume requires a pending step");
+          case IDLE, REFUSED -> throw new IllegalStateException("resume requires a pending step");
         };
     if (resultCode == ResultCode.PENDING) {
       return false;
+    }
+    if (resumedPhase == Phase.AWAITING_SCAN) {
+      return true;
     }
     int restingQuantity = resultCode == ResultCode.RESTING ? remainingQuantity : 0;
     events.add(EventBatch.COMPLETE, step, firm, orderId, 0, 0, 0, tradedQuantity, restingQuantity);
@@ -226,7 +254,10 @@ final class Matcher {
         }
       }
       long next = OrderSearch.findNextAtPrice(base, node);
-      maker = next != NULL ? next : selectIfCrossed(linker.searchBestOrder(side ^ OrderFlags.SELL, maker));
+      maker =
+          next != NULL
+              ? next
+              : selectIfCrossed(linker.searchBestOrder(side ^ OrderFlags.SELL, maker));
     } while (maker != NULL);
     return finishOrder();
   }
@@ -240,13 +271,29 @@ final class Matcher {
     return ResultCode.RESTING;
   }
 
+  private int cancelFirstOrders() {
+    firmCursor = scanIfNull(search.findFirstOfFirm(firm));
+    return cancelFirmOrders();
+  }
+
+  /** Returns {@code listedOrder}, or else the firm's next live order of the backlog, or NULL. */
+  private long scanIfNull(long listedOrder) {
+    if (listedOrder != NULL || FirmTable.getOrderCount(base, firm) == 0) {
+      return listedOrder;
+    }
+    long endPosition = linker.getBacklogEnd();
+    scanPosition = Nursery.runFirmPass(base, scanPosition, endPosition, firm);
+    return scanPosition == endPosition ? NULL : Nursery.getOrderAt(scanPosition);
+  }
+
   private int cancelFirmOrders() {
     for (int budget = WORK_BUDGET; firmCursor != NULL; budget--) {
       if (budget == 0) {
         return suspend(Phase.CANCELING);
       }
       cancelMaker(firmCursor);
-      firmCursor = search.findNextOfFirm(firmCursor);
+      boolean isListed = (Orders.getOwner(base, firmCursor) & LISTED_BIT) != 0;
+      firmCursor = scanIfNull(isListed ? search.findNextOfFirm(firmCursor) : NULL);
     }
     return ResultCode.ACCEPTED;
   }

@@ -6,6 +6,7 @@ import static dev.novara.book.BookMemory.getUnsignedShort;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
 import static dev.novara.book.Layout.CHAIN;
+import static dev.novara.book.Layout.FIRM_MASK;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
 import static dev.novara.book.Layout.NULL;
@@ -88,7 +89,7 @@ final class Nursery {
   /** Lists the live orders up to a result of {@link #getScanEnd}, and returns the list's size. */
   static long runSurvivorPass(long base, long startPosition, long endPosition) {
     long count = 0;
-    long order = NURSERY + (startPosition & (NURSERY_BYTES - 1));
+    long order = getOrderAt(startPosition);
     long end = order + (endPosition - startPosition);
     for (; order + SCAN_BLOCK_BYTES <= end; order += SCAN_BLOCK_BYTES) {
       count = appendIfLive(base, order, 0, count);
@@ -100,6 +101,23 @@ final class Nursery {
       count = appendIfLive(base, order, 0, count);
     }
     return count * ITEM_BYTES;
+  }
+
+  /** Returns the position of the firm's first live order from {@code position} on, or the end. */
+  static long runFirmPass(long base, long position, long endPosition, long firm) {
+    for (; position != endPosition; position += ORDER_BYTES) {
+      long order = getOrderAt(position);
+      long firmDifference = (Orders.getOwner(base, order) ^ firm) & FIRM_MASK;
+      // One branch for both conditions is rarely taken, whereas each alone is unpredictable.
+      if (((firmDifference - 1) & -getUnsignedInt(base, order + QUANTITY)) < 0) {
+        break;
+      }
+    }
+    return position;
+  }
+
+  static long getOrderAt(long position) {
+    return NURSERY + (position & (NURSERY_BYTES - 1));
   }
 
   private static long appendIfLive(long base, long block, int offset, long count) {
@@ -147,7 +165,7 @@ final class Nursery {
 
   /** Wraps around early if necessary, so that the batch's new orders are contiguous. */
   void reserveOrders(long sizeBytes) {
-    firstOrder = NURSERY + (committedPosition & (NURSERY_BYTES - 1));
+    firstOrder = getOrderAt(committedPosition);
     if (firstOrder + sizeBytes > TABLE) {
       // No lookup may find the keys of the previous lap.
       for (; firstOrder != TABLE; firstOrder += ORDER_BYTES) {

@@ -108,18 +108,9 @@ public final class OrderBook implements AutoCloseable {
     var rules = new StepRules(base, search, linker, store, matcher, controls, passiveLimits);
     batch =
         new Batch(
-            base,
-            nursery,
-            removals,
-            store,
-            linker,
-            passiveLimits,
-            rules,
-            matcher,
-            prefetcher);
+            base, nursery, removals, store, linker, passiveLimits, rules, matcher, prefetcher);
     snapshot =
-        new BookSnapshot(
-            base, settings, controls, search, store, linker, pages, passiveLimits);
+        new BookSnapshot(base, settings, controls, search, store, linker, pages, passiveLimits);
     memory.clear(Layout.OPERATIONS, Layout.NURSERY);
     reset();
     resultRecord = records.getRecord(0);
@@ -170,8 +161,32 @@ public final class OrderBook implements AutoCloseable {
    *     once such steps and their fills and cancellations have reached this count
    */
   public int applyBatch(int count, int workBudget) {
+    return applyPrefix(count, workBudget, Long.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #applyBatch}, for steps whose responses have a deadline. Under load the book links
+   * its newest orders late, and two kinds of step need them:
+   *
+   * <ul>
+   *   <li>A mass cancel ends the prefix with its usual result code, and leaves its work to {@link
+   *       #resume} even if that code is not PENDING.
+   *   <li>The prefix, which can then be empty, ends before a {@code fok} with a far price or with
+   *       self-trade prevention. The next commits link the orders in parts.
+   * </ul>
+   */
+  public int applyRound(int count, int workBudget) {
+    if (applyPrefix(count, workBudget, linkPolicy.getRoundBacklogBytes()) == 0 && count > 0) {
+      // The caller has nothing to commit.
+      commitSteps(0);
+    }
+    return appliedCount;
+  }
+
+  private int applyPrefix(int count, int workBudget, long maxBacklogBytes) {
     checkBatch(count);
     if (count > 0) {
+      linker.setMaxBacklogBytes(maxBacklogBytes);
       appliedCount = batch.applySteps(count, workBudget, committedStep + 1);
     }
     return appliedCount;
@@ -231,8 +246,9 @@ public final class OrderBook implements AutoCloseable {
   }
 
   /**
-   * Continues the committed long order, and returns true once it has added the COMPLETE event. The
-   * changes are committed at once, because the step that causes them already is.
+   * Continues the committed long order, and returns true once it has ended, with a COMPLETE event
+   * if its result was PENDING. The changes are committed at once, because the step that causes them
+   * already is.
    */
   public boolean resume() {
     if (appliedCount > 0) {
@@ -510,6 +526,10 @@ public final class OrderBook implements AutoCloseable {
 
   OrderLinker getLinker() {
     return linker;
+  }
+
+  boolean isAwaitingScan() {
+    return matcher.isAwaitingScan();
   }
 
   int getPageCount() {

@@ -36,6 +36,7 @@ import static dev.novara.protocol.OrderFlags.SELL;
  */
 final class OrderLinker {
   private static final long END_OF_LIST = 0xFFFF_FFFFL;
+  private static final long MIN_SCAN_INTERVAL_BYTES = 4096 * ORDER_BYTES;
 
   private final long base;
   private final Nursery nursery;
@@ -46,6 +47,11 @@ final class OrderLinker {
 
   /** The live orders of earlier positions are queued and listed. */
   private long linkPosition;
+
+  private long maxBacklogBytes;
+
+  /** A mass cancel before this position counts as a step that has needed the backlog. */
+  private long nextScanPosition;
 
   private long buyHorizon;
   private long sellHorizon;
@@ -81,6 +87,7 @@ final class OrderLinker {
 
   void initialize() {
     linkPosition = 0;
+    nextScanPosition = 0;
     setHorizon(PriceTrie.getWorstRank(BUY));
     setHorizon(PriceTrie.getWorstRank(SELL));
     startBatch(0);
@@ -103,8 +110,21 @@ final class OrderLinker {
     return demandCount;
   }
 
+  long getBacklogEnd() {
+    return nursery.getStepPosition();
+  }
+
   long getBacklogBytes() {
-    return nursery.getStepPosition() - linkPosition;
+    return getBacklogEnd() - linkPosition;
+  }
+
+  void setMaxBacklogBytes(long maxBytes) {
+    maxBacklogBytes = maxBytes;
+  }
+
+  /** Returns whether the batch has no time to scan or link the backlog of the earlier batches. */
+  boolean isBacklogTooLong() {
+    return nursery.getCommittedPosition() - linkPosition > maxBacklogBytes;
   }
 
   long getHorizon(int side) {
@@ -155,12 +175,30 @@ final class OrderLinker {
     }
   }
 
-  /** Makes the queues and totals of {@code side} complete up to {@code maxRank}, for a step. */
-  void requireTotals(int side, long maxRank) {
-    if (maxRank > getHorizon(side)) {
+  /**
+   * Makes the queues and totals of a side complete up to {@code maxRank}, and the firms' lists if
+   * {@code needsFirmLists}. Returns false instead if that needs a backlog which is too long.
+   */
+  boolean tryPrepareFillCheck(long maxRank, boolean needsFirmLists) {
+    if (needsFirmLists || maxRank > getHorizon((int) (maxRank >>> 31))) {
+      if (isBacklogTooLong()) {
+        demandCount++;
+        return false;
+      }
       requireAllLinks();
     }
     removals.subtractTombstones();
+    return true;
+  }
+
+  /** Returns the backlog's start for a mass cancel. Frequent scans cost more than links. */
+  long startScan() {
+    long position = nursery.getStepPosition();
+    if (position < nextScanPosition) {
+      demandCount++;
+    }
+    nextScanPosition = position + MIN_SCAN_INTERVAL_BYTES;
+    return linkPosition;
   }
 
   /** Links all orders of the earlier steps, because a step needs them. */

@@ -66,7 +66,8 @@ final class OrderSearch {
     long next = findNextAtPrice(base, node);
     return next != NULL
         ? next
-        : findOrderInLeaves(getUnsignedInt(base, node + LEAF), getUnsignedInt(base, node + RANK) + 1);
+        : findOrderInLeaves(
+            getUnsignedInt(base, node + LEAF), getUnsignedInt(base, node + RANK) + 1);
   }
 
   /** Returns the next live order with the price of the queued {@code node}, or NULL. */

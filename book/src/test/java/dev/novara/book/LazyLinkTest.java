@@ -14,6 +14,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The default policy, on a book whose newest asks are far and wait in the backlog. */
 final class LazyLinkTest {
@@ -82,7 +84,7 @@ final class LazyLinkTest {
   void rollbackRestoresAFarOrderThatWasCanceledBeforeTheBacklogWasLinked() {
     var steps = new StepBatch(2);
     steps.add(FAR_FIRM, OrderType.CANCEL, 0, FAR_ORDER_COUNT + 1, 0, 0, 7);
-    steps.add(TAKER_FIRM, OrderType.MASS_CANCEL, 0, 1, 0, 0, 0);
+    steps.add(TAKER_FIRM, OrderType.FOK, BUY, 1, FAR_PRICE, Integer.MAX_VALUE, 0);
     book.getRecords().copyFromWords(steps.getWords(), 0, 2);
     assertThat(book.applyBatch(2, Integer.MAX_VALUE)).isEqualTo(2);
     assertThat(book.getDepth(SELL, 2).getLast().quantity()).isEqualTo(FAR_ORDER_COUNT - 1);
@@ -94,9 +96,61 @@ final class LazyLinkTest {
 
   @Test
   void backlogStaysEmptyAfterAStepHasNeededIt() {
-    driver.applyOrder(0, OrderType.MASS_CANCEL, 0, 0, 0);
+    driver.applyOrder(TAKER_FIRM, OrderType.FOK, BUY, FAR_PRICE, Integer.MAX_VALUE);
     addAsks(FAR_FIRM, FAR_PRICE, FAR_ORDER_COUNT);
     assertThat(getBacklogCount()).isZero();
+  }
+
+  @Test
+  void onlyFrequentMassCancelsEmptyTheBacklog() {
+    driver.applyOrder(TAKER_FIRM, OrderType.MASS_CANCEL, 0, 0, 0);
+    addAsks(FAR_FIRM, FAR_PRICE, FAR_ORDER_COUNT);
+    assertThat(getBacklogCount()).isGreaterThan(FAR_ORDER_COUNT);
+    driver.applyOrder(TAKER_FIRM, OrderType.MASS_CANCEL, 0, 0, 0);
+    addAsks(FAR_FIRM, FAR_PRICE, 2 * FAR_ORDER_COUNT);
+    assertThat(getBacklogCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, Matcher.WORK_BUDGET, Matcher.WORK_BUDGET + 1})
+  void roundAnswersAMassCancelBeforeItScansTheBacklog(int orderCount) {
+    addAsks(TAKER_FIRM, FAR_PRICE, orderCount);
+    long backlogCount = getBacklogCount();
+    var steps = new StepBatch(2);
+    steps.add(TAKER_FIRM, OrderType.MASS_CANCEL, 0, orderCount + 1, 0, 0, 0);
+    steps.add(TAKER_FIRM, OrderType.LIMIT, SELL, orderCount + 2, FAR_PRICE, 1, 0);
+    assertThat(applyRound(steps)).isEqualTo(1);
+    boolean isLong = orderCount > Matcher.WORK_BUDGET;
+    assertThat(StepRecords.getResultCode(book.getRecords().getRecord(0)))
+        .isEqualTo(isLong ? ResultCode.PENDING : ResultCode.ACCEPTED);
+    assertThat(getBacklogCount()).isEqualTo(backlogCount);
+
+    book.commit();
+    while (!book.resume()) {}
+    EventBatch events = book.getEvents();
+    assertThat(events.getCount()).isEqualTo(orderCount + (isLong ? 1 : 0));
+    for (int index = 0; index < orderCount; index++) {
+      assertThat(events.getKind(index)).isEqualTo(EventBatch.CANCEL);
+      assertThat(events.getMakerOrderId(index)).isEqualTo(index + 1);
+    }
+    assertThat(getBacklogCount()).isGreaterThan(FAR_ORDER_COUNT);
+  }
+
+  @Test
+  void roundEndsBeforeAFarFokUntilItsCommitsHaveLinkedTheBacklog() {
+    var steps = new StepBatch(2);
+    steps.add(FAR_FIRM, OrderType.CANCEL, 0, FAR_ORDER_COUNT + 1, 0, 0, 1);
+    steps.add(TAKER_FIRM, OrderType.FOK, BUY, 1, FAR_PRICE, Integer.MAX_VALUE, 0);
+    assertThat(applyRound(steps)).isEqualTo(1);
+    book.commit();
+
+    steps.setCount(0);
+    steps.add(TAKER_FIRM, OrderType.FOK, BUY, 1, FAR_PRICE, Integer.MAX_VALUE, 0);
+    for (long count = getBacklogCount(); applyRound(steps) == 0; count = getBacklogCount()) {
+      assertThat(count - getBacklogCount()).isBetween(1L, 200L);
+    }
+    assertThat(StepRecords.getResultCode(book.getRecords().getRecord(0)))
+        .isEqualTo(ResultCode.ACCEPTED);
   }
 
   @Test
@@ -111,7 +165,7 @@ final class LazyLinkTest {
   /** A horizon that moved ahead of the order would leave it classified as far, and unqueued. */
   @Test
   void longOrderThatRestsBeyondTheHorizonBecomesTheBestOrder() {
-    var parameters = new LinkPolicy.Parameters(0, 0, 1, 128);
+    var parameters = new LinkPolicy.Parameters(0, 0, 1, 128, 128);
     try (var lazyBook = new OrderBook(book.getSettings(), 1, parameters)) {
       var steps = new StepBatch(NEAR_ORDER_COUNT);
       for (int index = 0; index < NEAR_ORDER_COUNT; index++) {
@@ -124,6 +178,11 @@ final class LazyLinkTest {
       lazyBook.applyAll(steps);
       assertThat(lazyBook.getBestPrice(BUY)).isEqualTo(FAR_PRICE);
     }
+  }
+
+  private int applyRound(StepBatch steps) {
+    book.getRecords().copyFromWords(steps.getWords(), 0, steps.getCount());
+    return book.applyRound(steps.getCount(), Integer.MAX_VALUE);
   }
 
   private long getBacklogCount() {

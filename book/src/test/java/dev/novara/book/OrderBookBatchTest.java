@@ -67,7 +67,11 @@ final class OrderBookBatchTest {
   static LinkPolicy.Parameters chooseLazyParameters(long seed) {
     var random = new SplittableRandom(~seed);
     return new LinkPolicy.Parameters(
-        random.nextInt(3), random.nextInt(20), random.nextInt(100), 1 << random.nextInt(7));
+        random.nextInt(3),
+        random.nextInt(20),
+        random.nextInt(100),
+        1 << random.nextInt(7),
+        random.nextInt(4));
   }
 
   /** Returns the first step of the first batch whose trace differs, or -1. */
@@ -96,6 +100,11 @@ final class OrderBookBatchTest {
         for (int index = 0; index < count; index++) {
           MixedFlow.addStepToTrace(trace, book, index);
           trace.addLong(StepRecords.getDetail(book.getRecords().getRecord(index)));
+          if (index == count - 1 && book.isAwaitingScan()) {
+            // The events of this mass cancel's first call follow its commit.
+            book.commit();
+            book.resume();
+          }
           MixedFlow.addEventsToTrace(trace, book.getEvents(), start + index + 1L);
         }
         MixedFlow.completeStep(trace, book);
@@ -128,6 +137,9 @@ final class OrderBookBatchTest {
     int firstIndex = Math.min(start, steps.getCount());
     int count = Math.min(1 + random.nextInt(maxLength), steps.getCount() - firstIndex);
     book.getRecords().copyFromWords(steps.getWords(), firstIndex, count);
-    return book.applyBatch(count, random.nextInt(8) == 0 ? random.nextInt(40) : Integer.MAX_VALUE);
+    int workBudget = random.nextInt(8) == 0 ? random.nextInt(40) : Integer.MAX_VALUE;
+    return random.nextBoolean()
+        ? book.applyRound(count, workBudget)
+        : book.applyBatch(count, workBudget);
   }
 }

@@ -212,7 +212,9 @@ class OrderBookShapeTest {
       assertThat(computeMeanProbes(index -> Nursery.getIndexEntry(index * stride * multiplier)))
           .as("nursery, id stride %d", stride)
           .isLessThan(10);
-      assertThat(computeMeanProbes(index -> OrderTable.computeHomeBucket(index * stride * multiplier, bucketCount)))
+      assertThat(
+              computeMeanProbes(
+                  index -> OrderTable.computeHomeBucket(index * stride * multiplier, bucketCount)))
           .as("table, id stride %d", stride)
           .isLessThan(2);
     }

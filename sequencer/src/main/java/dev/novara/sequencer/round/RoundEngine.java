@@ -4,6 +4,7 @@ import dev.novara.book.OrderBook;
 import dev.novara.book.StepRecords;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
@@ -319,7 +320,7 @@ public final class RoundEngine implements Agent {
   /** Applies and answers a prefix of the staged requests, and returns its length. */
   private int applyRequests(int stagedCount, int capacity) {
     long firstStep = book.getLastStep() + 1;
-    int count = book.applyBatch(stagedCount, capacity);
+    int count = book.applyRound(stagedCount, capacity);
     buffer.writeResponses(count, seatWriter.getEpoch(), firstStep);
     return count;
   }
@@ -392,8 +393,10 @@ public final class RoundEngine implements Agent {
     boolean isComplete = book.resume();
     queue.writeEvents(book.getEvents());
     if (isComplete) {
-      long header = StepRecords.getHeader(book.getRecords().getRecord(unqueuedStepCount - 1));
-      if (StepBatch.unpackType(header) <= OrderType.MASS_CANCEL) {
+      long record = book.getRecords().getRecord(unqueuedStepCount - 1);
+      long header = StepRecords.getHeader(record);
+      if (StepBatch.unpackType(header) <= OrderType.MASS_CANCEL
+          && StepRecords.getResultCode(record) == ResultCode.PENDING) {
         firmGate.chargeLongOrder(
             StepBatch.unpackFirm(header), book.getWorkUnits() - longOrderStartUnits, nowNanos);
       }
@@ -408,8 +411,9 @@ public final class RoundEngine implements Agent {
   private void runVenueRound(long[] words, long startNanos) {
     int index = venueWordIndex;
     long header = words[index] | StepBatch.packTimestamp(startNanos);
-    book.apply(header, words[index + 1], words[index + 2], words[index + 3]);
-    if (commit(Long.MIN_VALUE, startNanos, 1)) {
+    long record = book.getRecords().getRecord(0);
+    StepRecords.setInput(record, header, words[index + 1], words[index + 2], words[index + 3]);
+    if (book.applyRound(1, 1) == 1 && commit(Long.MIN_VALUE, startNanos, 1)) {
       firmGate.revokePermits();
       recordLastStep(header);
       venueWordIndex = (index + StepBatch.WORDS_PER_STEP) % words.length;
