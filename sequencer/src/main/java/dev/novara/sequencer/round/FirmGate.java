@@ -1,8 +1,6 @@
 package dev.novara.sequencer.round;
 
-import static org.agrona.UnsafeApi.getByte;
 import static org.agrona.UnsafeApi.getInt;
-import static org.agrona.UnsafeApi.putByte;
 import static org.agrona.UnsafeApi.putInt;
 
 import dev.novara.book.VenueControls;
@@ -29,8 +27,6 @@ final class FirmGate {
   static final int PERMITTED = 0;
   static final int SHED = -1;
   static final int EXEMPT = -2;
-
-  private static final int OPERATION_SHIFT = 16;
 
   /** A header with one of these bits names no firm or has a slack. */
   private static final long SPECIAL_BITS = (0xFFFF & -Limits.MAX_FIRMS) | LaneLayout.SLACK_MASK;
@@ -70,10 +66,8 @@ final class FirmGate {
     for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
       putInt(getEntryAddress(base, firm), NO_PERMITS);
     }
-    for (long operation = 0; operation <= 0xFF; operation++) {
-      boolean isPlain = isPlainOperation(operation << OPERATION_SHIFT);
-      putByte(base + operation + RoundMemory.OPERATIONS, (byte) (isPlain ? 0 : 1));
-    }
+    RoundMemory.fillOperationBytes(
+        base, RoundMemory.OPERATIONS, header -> !isPlainOperation(header));
   }
 
   RegistrationGate getRegistrationGate() {
@@ -93,7 +87,7 @@ final class FirmGate {
   static boolean tryUsePermit(long base, long header, long clientOrderId, long request) {
     if (clientOrderId <= MARKER_ID
         || (header & SPECIAL_BITS) != 0
-        || getByte(base + (header >>> OPERATION_SHIFT & 0xFF) + RoundMemory.OPERATIONS) != 0) {
+        || RoundMemory.getOperationByte(base, RoundMemory.OPERATIONS, header) != 0) {
       return false;
     }
     long address = getEntryAddress(base, header);

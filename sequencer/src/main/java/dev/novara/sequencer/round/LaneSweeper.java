@@ -402,8 +402,8 @@ final class LaneSweeper {
     long tail = getWord(base, CURSORS, lane);
     long openBits = -1L << (Long.SIZE - Math.min(getOpenCount(lane), Long.SIZE));
     long flags = UnsafeApi.getLong(getCopyAddress(base, lane) + CANCEL_FLAGS_OFFSET);
-    long cancels = keepHighestBits(Long.rotateRight(flags, (int) tail) & openBits, count);
-    long selected = cancels | keepHighestBits(openBits & ~cancels, count - Long.bitCount(cancels));
+    long cancels = getHighBitMask(Long.rotateRight(flags, (int) tail) & openBits, count);
+    long selected = cancels | getHighBitMask(openBits & ~cancels, count - Long.bitCount(cancels));
     long address = base;
     long ring = getWord(address, RINGS, lane);
     long indexMask = ringCapacity - 1L;
@@ -419,7 +419,7 @@ final class LaneSweeper {
   }
 
   /** Returns the highest {@code count} set bits of {@code bits}, or all if it has fewer. */
-  private static long keepHighestBits(long bits, int count) {
+  private static long getHighBitMask(long bits, int count) {
     return Long.expand(-1L << Math.max(Long.bitCount(bits) - count, 0), bits);
   }
 

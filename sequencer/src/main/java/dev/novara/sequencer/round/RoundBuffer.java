@@ -10,7 +10,9 @@ import static dev.novara.sequencer.round.RequestWord.TAG_BITS;
 import static dev.novara.sequencer.round.RoundMemory.APPLIED_COUNTS;
 import static dev.novara.sequencer.round.RoundMemory.OPEN_REQUESTS;
 import static dev.novara.sequencer.round.RoundMemory.REQUESTS;
+import static dev.novara.sequencer.round.RoundMemory.TAKER_FLAGS;
 import static dev.novara.sequencer.round.RoundMemory.getAddress;
+import static dev.novara.sequencer.round.RoundMemory.getOperationByte;
 import static dev.novara.sequencer.round.RoundMemory.getWord;
 import static dev.novara.sequencer.round.RoundMemory.putWord;
 import static java.util.Objects.requireNonNull;
@@ -47,6 +49,9 @@ final class RoundBuffer {
   private int admittedCount;
   private int answeredCount;
 
+  /** The takers among the admitted requests. */
+  private int takerCount;
+
   /** Keeps the loads that only fetch cache lines from being optimized away. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
@@ -56,6 +61,7 @@ final class RoundBuffer {
     this.firmGate = firmGate;
     firstRecord = records.getRecord(0);
     base = firmGate.getTables().getBase();
+    RoundMemory.fillOperationBytes(base, TAKER_FLAGS, RoundBuffer::isTaker);
   }
 
   /** Returns the count of the lane's responses that were not taken back. */
@@ -87,28 +93,36 @@ final class RoundBuffer {
   }
 
   /**
-   * Copies loaded requests to the records, and returns how many it kept, at most {@code maxCount}.
-   * It drops those whose own slack ends before {@code commitNanos}, those that do not match their
-   * checksum, and those that the {@link FirmGate} sheds.
+   * Copies loaded requests to the records until they fill {@code capacity}, and returns their
+   * count. It drops those whose own slack ends before {@code commitNanos}, those that do not match
+   * their checksum, and those that the {@link FirmGate} sheds.
+   *
+   * @param takerCost what a taker uses of {@code capacity} beyond the 1 of each request. The last
+   *     request can exceed the capacity, so that its type does not decide whether it is admitted.
    */
-  int admitRequests(int maxCount, long nowNanos, long commitNanos) {
+  int admitRequests(int capacity, int takerCost, long nowNanos, long commitNanos) {
     long timeBits = StepBatch.packTimestamp(nowNanos);
     int count = 0;
+    takerCount = 0;
     while (true) {
-      int endIndex = Math.min(openCount, maxCount);
-      count = copyRequests(count, endIndex, timeBits);
-      if (count == endIndex) {
+      count = copyRequests(count, capacity, takerCost, timeBits);
+      if (count == openCount || count + takerCount * takerCost >= capacity) {
         admittedCount = count;
         return count;
       }
       if (tryAdmitRequest(count, nowNanos, commitNanos)) {
-        count++;
+        takerCount +=
+            getOperationByte(base, TAKER_FLAGS, StepRecords.getHeader(getRecord(count++)));
       } else {
         long entry = getAddress(base, OPEN_REQUESTS, count);
         openCount--;
         UnsafeApi.copyMemory(entry + Long.BYTES, entry, (long) (openCount - count) * Long.BYTES);
       }
     }
+  }
+
+  int getTakerCount() {
+    return takerCount;
   }
 
   /** Returns how many loaded requests were neither answered nor dropped. */
@@ -205,16 +219,17 @@ final class RoundBuffer {
 
   /**
    * Admits the listed requests from {@code firstIndex} on, and returns the index of the first that
-   * needs {@link #tryAdmitRequest}. If the client reuses a slot after its timestamp was read, a
-   * guard has won, and this round loses.
+   * does not fit or needs {@link #tryAdmitRequest}. If the client reuses a slot after its timestamp
+   * was read, a guard has won, and this round loses.
    */
-  private int copyRequests(int firstIndex, int endIndex, long timeBits) {
+  private int copyRequests(int firstIndex, int capacity, int takerCost, long timeBits) {
     SharedMemory slots = requireNonNull(memory);
     long tables = base;
     long address = lanesAddress;
     long records = firstRecord;
     int index = firstIndex;
-    for (; index < endIndex; index++) {
+    int takers = takerCount;
+    for (int end = openCount; index < end && index + takers * takerCost < capacity; index++) {
       long record = records + (long) index * RECORD_BYTES;
       long request = getWord(tables, OPEN_REQUESTS, index);
       long slot = address + (int) request;
@@ -225,7 +240,9 @@ final class RoundBuffer {
           || !FirmGate.tryUsePermit(tables, header, orderId, request)) {
         break;
       }
+      takers += getOperationByte(tables, TAKER_FLAGS, header);
     }
+    takerCount = takers;
     return index;
   }
 
@@ -260,6 +277,11 @@ final class RoundBuffer {
       putWord(base, OPEN_REQUESTS, index, request | RequestWord.NO_PERMIT);
     }
     return true;
+  }
+
+  private static boolean isTaker(long header) {
+    int type = StepBatch.unpackType(header);
+    return type == OrderType.IOC || type == OrderType.MARKET || type == OrderType.FOK;
   }
 
   /** Fills {@code record}, and returns false if the request does not match its checksum. */

@@ -227,13 +227,15 @@ public final class RoundEngine implements Agent {
       sweeper.readTails();
       previousSweepNanos = startNanos;
     }
+    // Here it runs while the tails are still being loaded.
+    int allowance = stepWords == null ? getStepAllowance(startNanos) : 0;
     boolean hasRequests =
         sweeper.findOpenLanes(
             decision.getCutoffNanos(), planner.getOpenFraction(ageNanos, periodNanos));
     boolean isRefreshDue = ageNanos > timing.refreshAgeNanos();
     // A dry run shares this call, so that it warms the same compiled code.
     if (hasRequests || (isRefreshDue && warmer.isDue(startNanos))) {
-      runRound(startNanos, stepWords == null ? getStepAllowance(startNanos) : 0, !hasRequests);
+      runRound(startNanos, allowance, !hasRequests);
       warmer.recordUse(startNanos);
     } else if (isRefreshDue) {
       commit(startNanos - timing.idleAgeNanos(), startNanos, 0);
@@ -270,7 +272,8 @@ public final class RoundEngine implements Agent {
     long loadedNanos = clock.nanoTime();
     int stepCapacity = planner.getStepCapacity(loadedNanos - cutoffNanos);
     long commitNanos = loadedNanos + planner.predictApplyNanos(Math.min(openCount, stepCapacity));
-    int stagedCount = buffer.admitRequests(stepCapacity, loadedNanos, commitNanos);
+    int stagedCount =
+        buffer.admitRequests(stepCapacity, planner.getTakerCost(), loadedNanos, commitNanos);
     int stepCount = applyRequests(stagedCount, stepCapacity);
     long endNanos = clock.nanoTime();
 
@@ -303,7 +306,6 @@ public final class RoundEngine implements Agent {
       responseSampler.addSample(
           buffer.readLatency(sampleIndex, decision.getCommitNanos()), endNanos);
     }
-    buffer.endRound();
     if (!isDryRun) {
       counters.recordRound(isWon, stepCount);
       counters.addBusy(cause, shedCount);
@@ -312,9 +314,18 @@ public final class RoundEngine implements Agent {
       planner.recordQuietRound(decision.getCommitNanos() - startNanos);
     } else if (!isDryRun) {
       planner.recordCosts(
-          loadedNanos - startNanos, decision.getCommitNanos() - loadedNanos, stepCount, isWon);
+          loadedNanos - startNanos,
+          decision.getCommitNanos() - loadedNanos,
+          stepCount,
+          buffer.getTakerCount(),
+          isWon);
       respondedNanos = endNanos;
     }
+    // These have many stores, which would wait behind those of the notification and of the queue.
+    if (isWon && !isDryRun && stepCount > 0) {
+      book.commit();
+    }
+    buffer.endRound();
   }
 
   /** Applies and answers a prefix of the staged requests, and returns its length. */
@@ -340,7 +351,10 @@ public final class RoundEngine implements Agent {
                 gate.getStepLimit() - book.getLastStep(), Math.min(queueFreeCount, maxRoundSteps)));
   }
 
-  /** Commits the last {@code stepCount} steps of the book, or rolls them back. */
+  /**
+   * Commits and queues the last {@code stepCount} steps, or rolls them back. If it returns true for
+   * any step, the caller must call {@link OrderBook#commit}.
+   */
   private boolean commit(long proposedCutoffNanos, long pastNanos, int stepCount) {
     if (!seatWriter.tryCommit(proposedCutoffNanos, pastNanos, book.getLastStep(), stepCount)) {
       if (stepCount > 0) {
@@ -351,12 +365,12 @@ public final class RoundEngine implements Agent {
       return false;
     }
     if (stepCount > 0) {
-      finishRound(stepCount);
+      queueSteps(stepCount);
     }
     return true;
   }
 
-  private void finishRound(int stepCount) {
+  private void queueSteps(int stepCount) {
     queue.writeEvents(book.getEvents());
     queueFreeCount -= stepCount;
     ageLimit.recordCommit(book.getLastStep(), decision.getCommitNanos());
@@ -367,8 +381,6 @@ public final class RoundEngine implements Agent {
     } else {
       queue.writeSteps(book.getRecords(), stepCount);
     }
-    // It comes last, so that its loads overlap the misses of the notification and of the queue.
-    book.commit();
   }
 
   /** Makes time for a round, by adopting a guard's decision or by shedding the oldest requests. */
@@ -414,6 +426,7 @@ public final class RoundEngine implements Agent {
     long record = book.getRecords().getRecord(0);
     StepRecords.setInput(record, header, words[index + 1], words[index + 2], words[index + 3]);
     if (book.applyRound(1, 1) == 1 && commit(Long.MIN_VALUE, startNanos, 1)) {
+      book.commit();
       firmGate.revokePermits();
       recordLastStep(header);
       venueWordIndex = (index + StepBatch.WORDS_PER_STEP) % words.length;

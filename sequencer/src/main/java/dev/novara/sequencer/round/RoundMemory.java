@@ -5,6 +5,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.LaneSettings;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.LongPredicate;
 import org.agrona.UnsafeApi;
 
 /**
@@ -53,10 +54,13 @@ final class RoundMemory {
   /** A byte for each type and flags of a header: 0 if a request needs only a permit. */
   static final int OPERATIONS = APPLIED_COUNTS + LANE_TABLE_BYTES;
 
+  /** A byte for each type and flags of a header: 1 for a taker, and otherwise 0. */
+  static final int TAKER_FLAGS = OPERATIONS + 256;
+
   private static final int LIST_BYTES = OrderBook.MAX_STEPS_PER_ROUND * Long.BYTES + PADDING_BYTES;
 
   /** The {@link RequestWord}s that a sweep lists. */
-  static final int REQUESTS = OPERATIONS + 256;
+  static final int REQUESTS = TAKER_FLAGS + 256;
 
   /** The listed requests that are open. The first ones are those of the book's records. */
   static final int OPEN_REQUESTS = REQUESTS + LIST_BYTES + 1024;
@@ -66,6 +70,8 @@ final class RoundMemory {
 
   /** The positions of two laps of a ring, so that those of a lane's open requests are adjacent. */
   static final int POSITIONS = PERMITS + Limits.MAX_FIRMS * Integer.BYTES;
+
+  private static final int OPERATION_SHIFT = 16;
 
   private final MemorySegment segment;
 
@@ -90,6 +96,19 @@ final class RoundMemory {
   /** Returns the address of the copy of the lane's tail word. */
   static long getCopyAddress(long base, long lane) {
     return getAddress(base, EVEN_COPIES, lane) + (lane & 1) * (ODD_COPIES - EVEN_COPIES);
+  }
+
+  /** Returns the byte of {@code table} for the type and flags of {@code header}. */
+  static int getOperationByte(long base, int table, long header) {
+    return UnsafeApi.getByte(base + (header >>> OPERATION_SHIFT & 0xFF) + table);
+  }
+
+  /** Sets each byte of {@code table} to 1 if {@code isSet} holds for its header, or else to 0. */
+  static void fillOperationBytes(long base, int table, LongPredicate isSet) {
+    for (long operation = 0; operation <= 0xFF; operation++) {
+      UnsafeApi.putByte(
+          base + operation + table, (byte) (isSet.test(operation << OPERATION_SHIFT) ? 1 : 0));
+    }
   }
 
   static long getWord(long base, int table, long index) {

@@ -4,8 +4,9 @@ import dev.novara.book.OrderBook;
 
 /**
  * The admission rule. A round takes {@code loadNanos} until its slots are loaded, and then {@code
- * stepNanos} for each step and for {@link #FIXED_STEP_COUNT} more until its commit. The
- * <i>window</i> is the age of the cutoff at a sweep for which the open requests just fit.
+ * stepNanos} for each step and for {@link #FIXED_STEP_COUNT} more until its commit. A taker counts
+ * as {@code takerCost} further steps. The <i>window</i> is the age of the cutoff at a sweep for
+ * which the open requests just fit.
  *
  * <p>A <i>quiet round</i> follows one whose cutoff would shed a request of a quiet lane by time. It
  * sweeps only those lanes, and is so short that the round before it can leave their requests open.
@@ -19,6 +20,8 @@ final class RoundPlanner {
 
   /** The fixed cost of a batch and its compare-and-set, in units of one step. */
   private static final float FIXED_STEP_COUNT = 16;
+
+  private static final float MAX_TAKER_COST = 16;
 
   private static final int MIN_STEP_CAPACITY = 4;
 
@@ -50,8 +53,8 @@ final class RoundPlanner {
   /** A longer time between two rounds is a sleep or a stall, whatever the bound. */
   private static final int MAX_FINISH_NANOS = 8000;
 
-  /** About this many listed requests of a long round have expired. */
-  private static final int MAX_EXPIRED_COUNT = 12;
+  /** A list exceeds the capacity, for expired requests and for rounds with few takers. */
+  private static final int MAX_SURPLUS_COUNT = 16;
 
   /** The window is computed again after this many rounds, a power of two. */
   private static final int WINDOW_UPDATE_ROUNDS = 4;
@@ -68,7 +71,16 @@ final class RoundPlanner {
   private float loadNanos = 700;
   private float stepNanos = 25;
 
-  /** The mean of a round's steps plus {@link #FIXED_STEP_COUNT}. */
+  /** What a taker adds to the cost of a step, in units of one step. */
+  private float takerCost;
+
+  /** The mean fraction of the steps that are takers. */
+  private float takerShare;
+
+  /** The mean count of requests in one step of capacity, which is below 1 if some are takers. */
+  private float requestsPerStep = 1;
+
+  /** The mean cost of a round's batch and its compare-and-set, in units of one step. */
   private float meanSize = FIXED_STEP_COUNT;
 
   /** How much earlier than the commit age a round plans to commit. Lost rounds raise it. */
@@ -150,12 +162,17 @@ final class RoundPlanner {
 
   /** Returns how many requests to read at a cutoff of {@code ageNanos}. Some will have expired. */
   int getListCapacity(long ageNanos) {
-    int capacity = getStepCapacity(ageNanos + (long) loadNanos);
-    int expiredCount = isLossless ? 0 : Math.min(capacity / 4, MAX_EXPIRED_COUNT);
-    return Math.max(MIN_LIST_CAPACITY, capacity + expiredCount);
+    int capacity = Math.round(getStepCapacity(ageNanos + (long) loadNanos) * requestsPerStep);
+    int surplusCount = isLossless ? 0 : Math.min(capacity / 2, MAX_SURPLUS_COUNT);
+    return Math.max(MIN_LIST_CAPACITY, capacity + surplusCount);
   }
 
-  /** Returns how many loaded requests can be committed in time at a cutoff of {@code ageNanos}. */
+  /** Returns how many further steps of the capacity a taker uses. */
+  int getTakerCost() {
+    return (int) (takerCost + 0.5f);
+  }
+
+  /** Returns how many passive steps can be committed in time at a cutoff of {@code ageNanos}. */
   int getStepCapacity(long ageNanos) {
     int count = (int) ((commitAgeNanos - marginNanos - ageNanos) * stepsPerNano - FIXED_STEP_COUNT);
     if (isQuietRound) {
@@ -199,10 +216,12 @@ final class RoundPlanner {
   }
 
   /** Records a round's time from its start to the arrival of its slots, and then to its commit. */
-  void recordCosts(long loadSampleNanos, long applySampleNanos, int stepCount, boolean isWon) {
+  void recordCosts(
+      long loadSampleNanos, long applySampleNanos, int stepCount, int takerCount, boolean isWon) {
     loadNanos = smoothCost(loadNanos, loadSampleNanos + 1f, 1f / 16);
     // The weight grows with the round, because only a large one can miss its deadline.
-    float size = stepCount + FIXED_STEP_COUNT;
+    float size = stepCount + takerCost * takerCount + FIXED_STEP_COUNT;
+    updateTakerCost(Math.min(applySampleNanos * stepsPerNano - size, size), stepCount, takerCount);
     meanSize += (size - meanSize) / 32;
     stepNanos =
         smoothCost(stepNanos, (applySampleNanos + 1) / size + 1f / 16, size / (32 * meanSize));
@@ -233,7 +252,8 @@ final class RoundPlanner {
 
   /** Adapts the window to the averages. */
   void updateWindow() {
-    float utilization = openCount * stepNanos / openNanos;
+    requestsPerStep = 1 / (1 + takerCost * takerShare);
+    float utilization = openCount * stepNanos / (requestsPerStep * openNanos);
     int reserveNanos = Math.max(minReserveNanos, (int) (MAX_RESERVE_NANOS * (1 - utilization)));
     float spareNanos = commitAgeNanos - reserveNanos - loadNanos - FIXED_STEP_COUNT * stepNanos;
     float shortRoundNanos = loadNanos + predictApplyNanos(MIN_LOSSLESS_CAPACITY);
@@ -243,6 +263,19 @@ final class RoundPlanner {
             : spareNanos / (1 + utilization);
     windowNanos = Math.max(minWindowNanos, (long) maxAgeNanos);
     stepsPerNano = 1 / stepNanos;
+  }
+
+  /**
+   * Takes one step of a normalized least-mean-squares filter. Only the takers beyond the usual
+   * share count, because an error in a usual round is one of {@link #stepNanos}.
+   */
+  private void updateTakerCost(float errorSteps, int stepCount, int takerCount) {
+    float excessCount = takerCount - takerShare * stepCount;
+    // The constant keeps a share without takers from decaying into slow subnormal numbers.
+    takerShare =
+        Math.min(takerShare + (excessCount + 1f / 1024) / (64 * (stepCount + meanSize)), 1);
+    takerCost += errorSteps * excessCount / (128 * (4 + excessCount * excessCount));
+    takerCost = Math.clamp(takerCost, 0, MAX_TAKER_COST);
   }
 
   private float predictFinishNanos() {

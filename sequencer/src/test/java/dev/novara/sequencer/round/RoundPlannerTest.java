@@ -2,12 +2,16 @@ package dev.novara.sequencer.round;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class RoundPlannerTest {
   private static final long RESPONDED_NANOS = 1_000_000;
+  private static final int STEP_NANOS = 30;
 
   @ParameterizedTest
   @CsvSource({"5000, 300, 1400", "20000, 1000, 5000"})
@@ -25,6 +29,49 @@ final class RoundPlannerTest {
 
       long sweepNanos = RESPONDED_NANOS + (isDue ? maintenanceFinishNanos : finishNanos);
       assertThat(sweepNanos - cutoffNanos).isCloseTo(planner.getWindowNanos(), within(10L));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 0.03, 0", "30, 0.03, 9", "8, 0.5, 4", "400, 0.03, 6"})
+  void learnsTheCostOfATaker(int stepCount, double takerShare, int expectedCost) {
+    var planner = new RoundPlanner(RoundTiming.forBound(5000));
+
+    recordRounds(planner, stepCount, takerShare, expectedCost);
+
+    assertThat(planner.getTakerCost()).isEqualTo(expectedCost);
+    assertThat(planner.predictApplyNanos(24)).isCloseTo(40L * STEP_NANOS, withinPercentage(5));
+  }
+
+  @Test
+  void listCapacityCountsRequestsWhateverATakerCosts() {
+    var planner = new RoundPlanner(RoundTiming.forBound(20_000));
+
+    recordRounds(planner, 40, 0.5, 6);
+
+    int expectedCount = planner.getStepCapacity(0) / 4;
+    assertThat(planner.getListCapacity(0)).isCloseTo(expectedCount, withinPercentage(15));
+  }
+
+  @Test
+  void takerCostIsBoundedAndRecoversFromStalls() {
+    var planner = new RoundPlanner(RoundTiming.forBound(5000));
+    recordRounds(planner, 30, 0.03, 1e6);
+    assertThat(planner.getTakerCost()).isBetween(0, 16);
+
+    recordRounds(planner, 30, 0.03, 2);
+
+    assertThat(planner.getTakerCost()).isEqualTo(2);
+  }
+
+  /** Each round takes the time of 16 steps, of its own, and of {@code takerCost} for each taker. */
+  private static void recordRounds(
+      RoundPlanner planner, int stepCount, double takerShare, double takerCost) {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 20_000; round++) {
+      int takerCount = (int) random.doubles(stepCount).filter(value -> value < takerShare).count();
+      long applyNanos = (long) (STEP_NANOS * (16 + stepCount + takerCount * takerCost));
+      planner.recordCosts(700, applyNanos, stepCount, takerCount, true);
     }
   }
 }

@@ -104,7 +104,7 @@ final class RoundVectorsTest {
         words.add(RoundMemory.getWord(sweeper.getTables().getBase(), RoundMemory.REQUESTS, index));
       }
       buffer.loadRequests(sweeper.getLanesAddress(), listedCount, cutoffNanos);
-      int count = buffer.admitRequests(listedCount, nowNanos, nowNanos);
+      int count = buffer.admitRequests(listedCount, 0, nowNanos, nowNanos);
       for (int index = 0; index < count * StepBatch.WORDS_PER_STEP; index++) {
         words.add(
             SharedMemory.DIRECT.getLong(
