@@ -150,19 +150,11 @@ public final class ClusterCheck {
   }
 
   private List<FixChecker> createFixCheckers(RunHistory history) {
-    List<Outage> stalls = history.clientOutages.getOrDefault(history.uncheckedLane, List.of());
     return history.fixPeriods.stream()
         .flatMap(
             period ->
                 period.records().stream()
-                    .map(
-                        record ->
-                            new FixChecker(
-                                record,
-                                period.firstStep(),
-                                history.getLastKeptStep(period),
-                                stalls,
-                                findings)))
+                    .map(record -> new FixChecker(record, period, history, findings)))
         .toList();
   }
 

@@ -171,7 +171,7 @@ final class DisconnectTimeChecker {
         (firm, registration) -> {
           registration.startNanos = Math.min(registration.startNanos, nowNanos);
           boolean isSilent =
-              history.clientOutages.getOrDefault(venue.getClientIndex(firm), List.of()).stream()
+              history.getFirmOutages(firm, venue.getClientIndex(firm)).stream()
                   .anyMatch(outage -> outage.contains(previousNanos) && outage.contains(nowNanos));
           registration.silentNanos =
               isSilent ? registration.silentNanos + Math.min(elapsedNanos, MAX_STEP_GAP_NANOS) : 0;

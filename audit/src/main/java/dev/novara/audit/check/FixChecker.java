@@ -1,6 +1,7 @@
 package dev.novara.audit.check;
 
 import dev.novara.audit.check.LogStep.Event;
+import dev.novara.audit.check.RunHistory.FixPeriod;
 import dev.novara.audit.fix.FixMessage;
 import dev.novara.audit.fix.FixRecord;
 import dev.novara.audit.fix.Tag;
@@ -38,7 +39,11 @@ final class FixChecker implements Consumer<LogStep> {
 
   private final FixRecord record;
   private final long firstStep;
+
+  /** The greatest long, unless a restore ended the record. */
   private final long lastStep;
+
+  private final @Nullable FixRestoreChecker restoreChecker;
   private final List<Outage> gatewayOutages;
   private final Findings findings;
   private final Map<String, FixMessage> requestsById = new HashMap<>();
@@ -52,19 +57,15 @@ final class FixChecker implements Consumer<LogStep> {
   /** The count in the log, less the count in the reports. */
   private final Map<Execution, Integer> executionBalances = new HashMap<>();
 
-  /**
-   * The log must have the executions from {@code firstStep} to {@code lastStep}, which is the
-   * greatest long unless a restore ended the record.
-   */
-  FixChecker(
-      FixRecord record,
-      long firstStep,
-      long lastStep,
-      List<Outage> gatewayOutages,
-      Findings findings) {
-    this.firstStep = firstStep;
-    this.lastStep = lastStep;
-    this.gatewayOutages = gatewayOutages;
+  /** {@code record} is one of those of {@code period}. */
+  FixChecker(FixRecord record, FixPeriod period, RunHistory history, Findings findings) {
+    firstStep = period.firstStep();
+    lastStep = history.getLastKeptStep(period);
+    gatewayOutages = history.getFirmOutages(record.firm(), history.uncheckedLane);
+    restoreChecker =
+        history.listEarlierRecords(period, record.firm()).isEmpty()
+            ? null
+            : new FixRestoreChecker(record, period, history, findings);
     this.record = record;
     this.findings = findings;
   }
@@ -75,6 +76,9 @@ final class FixChecker implements Consumer<LogStep> {
 
   @Override
   public void accept(LogStep step) {
+    if (restoreChecker != null) {
+      restoreChecker.addStep(step);
+    }
     if (step.step() < firstStep || step.step() > lastStep) {
       return;
     }
@@ -115,6 +119,9 @@ final class FixChecker implements Consumer<LogStep> {
         findings.addCount("FIX reports repeated after a reset", 1);
         continue;
       }
+      if (restoreChecker != null && restoreChecker.consumeEarlierOrderReport(message)) {
+        continue;
+      }
       checkAnswerCount(message);
       unansweredIds.remove(message.get(Tag.CL_ORD_ID));
       if (message.getType().equals("8") || message.getType().equals("9")) {
@@ -122,6 +129,9 @@ final class FixChecker implements Consumer<LogStep> {
       }
       Order order = ordersByOrderId.get(message.get(Tag.ORDER_ID));
       sessionChecker.checkReport(message, order != null && order.getLeavesQuantity() > 0);
+    }
+    if (restoreChecker != null) {
+      restoreChecker.finish();
     }
     unansweredIds.forEach(id -> report("no answer to " + requestsById.get(id)));
     executionBalances.forEach(
@@ -242,8 +252,8 @@ final class FixChecker implements Consumer<LogStep> {
   }
 
   /** An ExecID starts with its step. */
-  private static long getStep(FixMessage fill) {
-    return Long.parseLong(fill.get(Tag.EXEC_ID).split("-", 2)[0]);
+  static long getStep(FixMessage report) {
+    return Long.parseLong(report.get(Tag.EXEC_ID).split("-", 2)[0]);
   }
 
   private void addExecution(Execution execution, int count) {

@@ -83,13 +83,13 @@ final class FixDisconnectChecker {
     }
   }
 
-  /** The venue also cancels while the gateway is paused. */
+  /** The venue also cancels while the session's own gateway is paused. */
   private boolean wasGatewayStopped() {
     return gatewayOutages.stream()
         .anyMatch(
             outage ->
-                outage.startNanos() > logonNanos.get(session)
-                    && outage.endNanos() < logonNanos.get(session + 1));
+                outage.startNanos() >= logonNanos.get(session)
+                    && outage.endNanos() <= logonNanos.get(session + 1));
   }
 
   private void report(String message) {

@@ -262,11 +262,7 @@ final class LogChecker implements Consumer<LogStep> {
     } else if (request.type() == OrderType.CONTROL) {
       ControlStep control = ReferenceControls.decodeControl(request);
       if (control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT) {
-        if (control.value() == 0 && (venue.isNetworkFirm(control.firm()) || isOfGateway(step))) {
-          findings.addCount("binds without a registration", 1);
-        } else {
-          checkIsRegistered(step);
-        }
+        checkRegistrationStep(step, control);
       } else {
         controlChecker.checkControl(step.step(), control);
         bandMoveChecker.checkControl(step, control);
@@ -280,6 +276,30 @@ final class LogChecker implements Consumer<LogStep> {
               ? Promise.P5
               : getLane(request.firm()).classifyUnclaimedStep(request.firm(), request.orderId());
       findings.addViolation(promise, "no client has a final result for " + step);
+    }
+  }
+
+  /**
+   * Each bind of a network firm logs its timeout, which is 0 if the firm has not asked for one. No
+   * firm asks to end a registration, so only the cancel of its orders can do that.
+   */
+  private void checkRegistrationStep(LogStep step, ControlStep control) {
+    int firm = control.firm();
+    boolean isFixFirm = isOfGateway(step);
+    if (control.value() == 0 && (isFixFirm || venue.isNetworkFirm(firm))) {
+      findings.addCount("binds without a registration", 1);
+    } else {
+      checkIsRegistered(step);
+    }
+    if (control.operand() != 0 && !isFixFirm) {
+      findings.addViolation(Promise.DISCONNECT, "no FIX session can have bound for " + step);
+    }
+    if (control.value() == 0
+        && Venue.hasCancelOnDisconnect(firm)
+        && (isFixFirm || getLane(firm).isChecked())
+        && !book.getOpenOrders(firm).isEmpty()) {
+      findings.addViolation(
+          Promise.DISCONNECT, "the firm has resting orders, and did not ask for " + step);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.novara.audit.check;
 
+import dev.novara.audit.fix.FixMessage;
 import dev.novara.audit.fix.FixRecord;
 import dev.novara.audit.record.Entry;
 import dev.novara.protocol.ControlStep;
@@ -18,7 +19,7 @@ public final class RunHistory {
   record Restore(long timeNanos, long lastStep, long oldFinalStep) {}
 
   /**
-   * The sessions on one store of the gateway. Their firms had no order before {@code firstStep},
+   * The sessions between two restores. Their firms had no order before {@code firstStep},
    * and the first {@code restoreCount} restores precede them.
    */
   record FixPeriod(List<FixRecord> records, long firstStep, int restoreCount) {}
@@ -26,8 +27,14 @@ public final class RunHistory {
   /** The times in which three or more replicas could not flush. */
   public final List<Outage> outages = new ArrayList<>();
 
-  /** By lane, the times in which its recorder or gateway was stopped or paused. */
+  /** By lane, the times in which its recorder was stopped or paused. */
   public final Map<Integer, List<Outage>> clientOutages = new HashMap<>();
+
+  /** By gateway, the times in which it was stopped or paused. */
+  public final List<List<Outage>> gatewayOutages = new ArrayList<>();
+
+  /** By FIX firm, the times in which the gateway of its last session was stopped or paused. */
+  private final Map<Integer, List<Outage>> sessionOutages = new HashMap<>();
 
   public final List<ControlStep> confirmedControls = new CopyOnWriteArrayList<>();
 
@@ -54,6 +61,48 @@ public final class RunHistory {
     if (!records.isEmpty()) {
       fixPeriods.add(new FixPeriod(records, firstStep, restores.size()));
     }
+    if (!gatewayOutages.isEmpty()) {
+      records.forEach(this::addSessionOutages);
+    }
+  }
+
+  public List<FixRecord> listFixRecords() {
+    return fixPeriods.stream().flatMap(period -> period.records().stream()).toList();
+  }
+
+  /** Returns the times in which the program or the gateway of {@code firm} could not run. */
+  List<Outage> getFirmOutages(int firm, int clientIndex) {
+    return sessionOutages.getOrDefault(firm, clientOutages.getOrDefault(clientIndex, List.of()));
+  }
+
+  /** A session depends on its gateway from its Logon's reply until the next Logon's request. */
+  private void addSessionOutages(FixRecord record) {
+    List<Outage> firmOutages = sessionOutages.computeIfAbsent(record.firm(), _ -> new ArrayList<>());
+    // The outages that follow the record are not listed yet.
+    long endNanos = Long.MAX_VALUE;
+    for (FixMessage logon : record.requests().reversed()) {
+      if (FixRecord.isLogon(logon)) {
+        var session = new Outage(FixRecord.getLogonNanos(logon), endNanos);
+        gatewayOutages.get(FixRecord.getLogonGatewayIndex(logon)).stream()
+            .flatMap(outage -> outage.intersect(session).stream())
+            .forEach(firmOutages::add);
+        endNanos = FixRecord.getLogonRequestNanos(logon);
+      }
+    }
+  }
+
+  /** Returns the last step that the restores before {@code period} kept. There must be one. */
+  long getRestoredStep(FixPeriod period) {
+    return restores.get(period.restoreCount() - 1).lastStep();
+  }
+
+  /** Returns the records of {@code firm} from the periods before {@code period}. */
+  List<FixRecord> listEarlierRecords(FixPeriod period, int firm) {
+    return fixPeriods.stream()
+        .filter(earlier -> earlier.restoreCount() < period.restoreCount())
+        .flatMap(earlier -> earlier.records().stream())
+        .filter(record -> record.firm() == firm)
+        .toList();
   }
 
   /** Returns the last step of {@code period} that every later restore kept. */

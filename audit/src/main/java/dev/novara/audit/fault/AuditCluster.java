@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.novara.audit.check.ClusterCheck;
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.fault.ProxyNetwork.Route;
+import dev.novara.audit.record.RecordFile;
+import dev.novara.audit.record.Venue;
 import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.ProcessSupervisor;
@@ -66,6 +68,8 @@ final class AuditCluster implements AutoCloseable {
   final List<ManagedProcess> recorders = new ArrayList<>();
   final List<ManagedProcess> processes = new CopyOnWriteArrayList<>();
   final ProxyNetwork network = new ProxyNetwork();
+
+  /** On a tmpfs, where no write-back stalls a recorder. It is deleted however this process ends. */
   final Path recordDirectory;
 
   final Path directory;
@@ -88,10 +92,9 @@ final class AuditCluster implements AutoCloseable {
    * nothing.
    */
   AuditCluster(
-      Path installation, Path directory, Path recordDirectory, Settings settings, Findings findings)
+      Path installation, Path directory, Settings settings, Findings findings)
       throws IOException, InterruptedException {
     this.directory = directory;
-    this.recordDirectory = recordDirectory;
     this.settings = settings;
     this.findings = findings;
     installationLink = directory.resolve("installation");
@@ -119,7 +122,9 @@ final class AuditCluster implements AutoCloseable {
     configFile = directory.resolve("cluster.toml");
     Path sharedMemoryDirectory =
         ClusterFile.read(configFile).getLaneDirectories().getFirst().resolveSibling("");
-    supervisor = new ProcessSupervisor(List.of(sharedMemoryDirectory));
+    recordDirectory = Path.of("/dev/shm").resolve(directory.getFileName() + "-record");
+    supervisor = new ProcessSupervisor(List.of(sharedMemoryDirectory, recordDirectory));
+    Files.createDirectory(recordDirectory);
     root = EditableToml.readTree(configFile);
     root.put("snapshot_interval_steps", settings.snapshotIntervalSteps());
     if (!settings.isSpinning()) {
@@ -185,12 +190,19 @@ final class AuditCluster implements AutoCloseable {
     return gateways.size() > 1 ? gateways : List.of();
   }
 
-  /** Returns the recorder or the gateway of {@code lane}. */
-  ManagedProcess getClient(int lane) {
-    if (lane == getUncheckedLane()) {
-      return settings.hasGateway() ? gateways.getFirst() : recorders.getLast();
+  ManagedProcess getRecorder(int lane) {
+    return lane == getTruncatedLane()
+        ? recorders.getLast()
+        : recorders.get(lane % settings.recorderCount());
+  }
+
+  /** Copies the lanes' records into {@link #directory}, which outlives the run. */
+  void saveRecords() throws IOException {
+    Path target = Files.createDirectory(directory.resolve("record"));
+    for (int lane = 0; lane < Venue.fromConfig(config).getClientCount(); lane++) {
+      new RecordFile(RecordFile.getPath(recordDirectory, lane))
+          .writeCopy(RecordFile.getPath(target, lane));
     }
-    return recorders.get(lane % settings.recorderCount());
   }
 
   void startServers() throws IOException {

@@ -22,24 +22,26 @@ final class FixFirms {
     void run() throws IOException, InterruptedException;
   }
 
-  /** It has no firm unless {@code isEnabled}. See {@link FixFirm} for {@code followsRestore}. */
-  FixFirms(
-      ClusterConfig config,
-      boolean isEnabled,
-      long seed,
-      boolean followsRestore,
-      Findings findings) {
+  /** It has no firm unless {@code isEnabled}. */
+  FixFirms(ClusterConfig config, boolean isEnabled, long seed, Findings findings) {
     this.findings = findings;
     if (isEnabled) {
       int lane = config.gateways().getFirst().lanes().getFirst();
       for (int firm = lane; firm < config.venue().firmCount(); firm += config.venue().laneCount()) {
-        firms.add(new FixFirm(firm, config.gateways(), seed, followsRestore));
+        firms.add(new FixFirm(firm, config.gateways(), seed));
       }
     }
   }
 
   void start() {
     firms.forEach(FixFirm::start);
+  }
+
+  /** Starts the successors of the stopped firms. */
+  void startAfterRestore(long seed) {
+    firms.replaceAll(firm -> firm.createSuccessor(seed));
+    setStage(FixFirm.Stage.RANDOM);
+    start();
   }
 
   void setStage(FixFirm.Stage stage) {
@@ -85,7 +87,6 @@ final class FixFirms {
     for (FixFirm firm : firms) {
       records.add(firm.stop());
     }
-    firms.clear();
     return records;
   }
 }

@@ -17,9 +17,9 @@ final class GatewayScenario {
   private final AuditCluster cluster;
   private final ClusterCheck check;
   private final RunHistory history;
-  private final Findings findings;
   private long seed;
-  private FixFirms firms;
+  private final FixFirms firms;
+  private boolean areFirmsStopped;
   private long firstStep = 1;
 
   GatewayScenario(
@@ -28,8 +28,8 @@ final class GatewayScenario {
     this.check = check;
     this.history = history;
     this.seed = seed;
-    this.findings = findings;
-    firms = new FixFirms(cluster.getConfig(), cluster.hasFixGateway(), seed, false, findings);
+    cluster.gateways.forEach(gateway -> history.gatewayOutages.add(gateway.getOutages()));
+    firms = new FixFirms(cluster.getConfig(), cluster.hasFixGateway(), seed, findings);
   }
 
   FixFirms getFirms() {
@@ -46,15 +46,13 @@ final class GatewayScenario {
 
   /** Adds the firms' records to the history. */
   void stopFirms() throws InterruptedException {
-    if (cluster.hasFixGateway()) {
-      history.clientOutages.put(
-          cluster.getUncheckedLane(),
-          cluster.gateways.stream().flatMap(gateway -> gateway.getOutages().stream()).toList());
+    if (!areFirmsStopped) {
+      areFirmsStopped = true;
+      history.addFixRecords(firms.stop(), firstStep);
     }
-    history.addFixRecords(firms.stop(), firstStep);
   }
 
-  /** The restore has lost messages of the sessions, so the firms start again with a reset. */
+  /** The restore has lost messages of the sessions, so the gateway must demand a reset. */
   void startAfreshAfterRestore(RandomOperator operator) throws IOException, InterruptedException {
     if (!cluster.hasFixGateway()) {
       return;
@@ -63,8 +61,7 @@ final class GatewayScenario {
       operator.sendControl(ControlStep.create(ControlKind.CANCEL_ALL, firm));
     }
     firstStep = check.getFinalStep() + 1;
-    firms = new FixFirms(cluster.getConfig(), true, ++seed, true, findings);
-    firms.setStage(FixFirm.Stage.RANDOM);
-    firms.start();
+    firms.startAfterRestore(++seed);
+    areFirmsStopped = false;
   }
 }

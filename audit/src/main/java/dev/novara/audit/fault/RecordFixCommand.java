@@ -27,7 +27,7 @@ final class RecordFixCommand implements Callable<Integer> {
   @Option(
       names = {"-c", "--config"},
       paramLabel = "FILE",
-      description = "The cluster file. Each logon reads it again.")
+      description = "The cluster file.")
   private Path config = Path.of("cluster.toml");
 
   @Option(names = "--directory", description = "Receives the record.")
@@ -43,7 +43,7 @@ final class RecordFixCommand implements Callable<Integer> {
     }
     Files.createDirectories(directory);
     var findings = new Findings();
-    var firms = new FixFirms(ClusterFile.read(config), true, seed, false, findings);
+    var firms = new FixFirms(ClusterFile.read(config), true, seed, findings);
     firms.setStage(FixFirm.Stage.RANDOM);
     firms.start();
     while (!Files.exists(directory.resolve(RecordCommand.STOP_FILE_NAME))) {

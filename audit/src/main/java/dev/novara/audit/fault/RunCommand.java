@@ -8,6 +8,7 @@ import dev.novara.audit.check.Promise;
 import dev.novara.audit.check.RecordRestoreCommand;
 import dev.novara.audit.check.RunHistory;
 import dev.novara.audit.fix.FixFirm;
+import dev.novara.audit.fix.FixRecordFile;
 import dev.novara.audit.record.RecordCommand;
 import dev.novara.audit.record.Venue;
 import dev.novara.protocol.NovaraException;
@@ -145,19 +146,15 @@ public final class RunCommand implements Callable<Integer> {
           Files.createTempDirectory(
                   Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), prefix)
               .toRealPath();
-      // On a tmpfs, no write-back stalls a recorder.
-      Path recordDirectory = Files.createTempDirectory(Path.of("/dev/shm"), prefix);
       var findings = new Findings();
       System.err.println("seed " + seed + " in " + directory + ": " + chooseSettings(seed));
-      runSeed(seed, directory, recordDirectory, findings);
+      runSeed(seed, directory, findings);
       findings.print(System.out);
       if (findings.getBrokenPromises().isEmpty()) {
         System.out.println("seed " + seed + " passed");
         IoUtil.delete(directory.toFile(), false);
-        IoUtil.delete(recordDirectory.toFile(), false);
       } else {
-        System.out.println(
-            "seed " + seed + " FAILED; its files are in " + directory + " and " + recordDirectory);
+        System.out.println("seed " + seed + " FAILED; its files are in " + directory);
         failureCount++;
       }
     }
@@ -255,13 +252,12 @@ public final class RunCommand implements Callable<Integer> {
     recorder.restart();
   }
 
-  private void runSeed(long seed, Path directory, Path recordDirectory, Findings findings)
+  private void runSeed(long seed, Path directory, Findings findings)
       throws IOException, InterruptedException {
     Path installation =
         oldInstallation != null ? oldInstallation : AuditCluster.INSTALLATION_DIRECTORY;
     try (var cluster =
-        new AuditCluster(
-            installation, directory, recordDirectory, chooseSettings(seed), findings)) {
+        new AuditCluster(installation, directory, chooseSettings(seed), findings)) {
       var check = new ClusterCheck(cluster.getConfig(), findings);
       var history = new RunHistory();
       history.uncheckedLane = cluster.getUncheckedLane();
@@ -278,7 +274,12 @@ public final class RunCommand implements Callable<Integer> {
         gateway.stopFirms();
       }
       RandomFaultInjector.log("checking");
-      check.check(recordDirectory, history);
+      check.check(cluster.recordDirectory, history);
+      RandomFaultInjector.log("checked");
+      if (!findings.getBrokenPromises().isEmpty()) {
+        cluster.saveRecords();
+        FixRecordFile.writeRecords(directory, history.listFixRecords());
+      }
     }
   }
 
@@ -304,7 +305,9 @@ public final class RunCommand implements Callable<Integer> {
     }
     cluster.startRecorders(seed, chooseLoad());
     for (int lane = 0; lane < Venue.fromConfig(cluster.getConfig()).getClientCount(); lane++) {
-      history.clientOutages.put(lane, cluster.getClient(lane).getOutages());
+      if (!cluster.hasFixGateway() || lane != cluster.getUncheckedLane()) {
+        history.clientOutages.put(lane, cluster.getRecorder(lane).getOutages());
+      }
     }
     gateway.getFirms().start();
     if (oldInstallation != null) {

@@ -25,7 +25,7 @@ public final class FixFirm {
     DRAINING
   }
 
-  private final String idPrefix;
+  private final List<ClusterConfig.Gateway> gateways;
   private final FixRecord record;
   private final FixSession session;
   private final FixRequestGenerator generator;
@@ -39,30 +39,31 @@ public final class FixFirm {
   private String probeId = "";
   private long requestNanos;
 
-  /**
-   * Each Logon goes to a random one of {@code gateways}.
-   *
-   * @param followsRestore makes it reset its sequence numbers, and ignore the reports of the
-   *     requests before that restore
-   */
-  public FixFirm(
-      int firm, List<ClusterConfig.Gateway> gateways, long seed, boolean followsRestore) {
-    idPrefix = followsRestore ? "restore" + seed + "-" : "";
-    var gatewayRandom = new SplittableRandom(~seed << 12 ^ firm);
+  /** Each Logon goes to a random one of {@code gateways}. */
+  public FixFirm(int firm, List<ClusterConfig.Gateway> gateways, long seed) {
+    this(firm, gateways, seed, "");
+  }
+
+  private FixFirm(int firm, List<ClusterConfig.Gateway> gateways, long seed, String idPrefix) {
+    this.gateways = gateways;
     record = new FixRecord(firm, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     session =
         new FixSession(
             firm,
-            () -> gateways.get(gatewayRandom.nextInt(gateways.size())),
-            gateways.getFirst().directory(),
+            gateways,
+            new SplittableRandom(~seed << 12 ^ firm),
             this::addReport,
             record.sessionViolations()::add,
             record::addLogon);
     random = new SplittableRandom(seed << 12 ^ firm);
     generator = new FixRequestGenerator(random, idPrefix);
-    if (followsRestore) {
-      session.requestReset();
-    }
+  }
+
+  /** Returns this stopped firm's continuation after a restore, with a new record and ClOrdIDs. */
+  public FixFirm createSuccessor(long seed) {
+    var successor = new FixFirm(record.firm(), gateways, seed, "restore" + seed + "-");
+    successor.session.continueAfterRestore(session);
+    return successor;
   }
 
   public void start() {
@@ -152,9 +153,6 @@ public final class FixFirm {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes the counts.
   private void addReport(FixMessage report) {
-    if (!report.get(Tag.CL_ORD_ID).isEmpty() && !report.get(Tag.CL_ORD_ID).startsWith(idPrefix)) {
-      return;
-    }
     record.reports().add(report);
     acceptedCount += report.get(Tag.EXEC_TYPE).equals("0") ? 1 : 0;
     if (!probeId.isEmpty() && report.get(Tag.CL_ORD_ID).equals(probeId)) {

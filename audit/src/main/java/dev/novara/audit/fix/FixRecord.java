@@ -24,6 +24,7 @@ public record FixRecord(
 
   private static final int LOGON_REQUEST_NANOS_TAG = 9001;
   private static final int LOGON_KIND_TAG = 9002;
+  private static final int LOGON_GATEWAY_TAG = 9003;
 
   public static boolean isLogon(FixMessage message) {
     return message.getType().equals("A");
@@ -42,12 +43,17 @@ public record FixRecord(
     return LogonKind.valueOf(logon.fields().getOrDefault(LOGON_KIND_TAG, LogonKind.RESET.name()));
   }
 
-  public void addLogon(long requestNanos, long nowNanos, LogonKind kind) {
+  public static int getLogonGatewayIndex(FixMessage logon) {
+    return logon.getInt(LOGON_GATEWAY_TAG);
+  }
+
+  public void addLogon(long requestNanos, long nowNanos, LogonKind kind, int gatewayIndex) {
     FixMessage logon =
         FixMessage.create("A")
             .set(LOGON_NANOS_TAG, nowNanos)
             .set(LOGON_REQUEST_NANOS_TAG, requestNanos)
-            .set(LOGON_KIND_TAG, kind);
+            .set(LOGON_KIND_TAG, kind)
+            .set(LOGON_GATEWAY_TAG, gatewayIndex);
     requests.add(logon);
     reports.add(logon);
   }

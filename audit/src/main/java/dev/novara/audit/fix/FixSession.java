@@ -8,17 +8,19 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** The initiator's side of the FIX session protocol: sequence numbers, resends and resets. */
 final class FixSession {
   private static final long REPLY_TIMEOUT_NANOS = 10_000_000_000L;
+  private static final String RESET_DEMAND = "log on with ResetSeqNumFlag";
 
   private enum State {
     DISCONNECTED,
@@ -30,17 +32,19 @@ final class FixSession {
   /** A reset whose Logon got no reply may have been stored or not. */
   private enum Reset {
     NONE,
+    /** The log was restored. The Logons have no reset until the gateway has demanded one. */
+    EXPECTED,
     DUE,
     UNCONFIRMED
   }
 
   interface LogonConsumer {
-    void accept(long requestNanos, long replyNanos, LogonKind kind);
+    void accept(long requestNanos, long replyNanos, LogonKind kind, int gatewayIndex);
   }
 
   private final int firm;
-  private final Supplier<ClusterConfig.Gateway> gatewaySupplier;
-  private final Path gatewayDirectory;
+  private final List<ClusterConfig.Gateway> gateways;
+  private final RandomGenerator gatewayRandom;
   private final Consumer<FixMessage> reportConsumer;
   private final Consumer<String> violationConsumer;
   private final LogonConsumer logonConsumer;
@@ -56,25 +60,26 @@ final class FixSession {
   private long gapEndNumber;
   private long receiveNanos;
   private long logonRequestNanos;
+  private int gatewayIndex;
 
   /** The NextExpectedMsgSeqNum of the last Logon, or 0. */
   private long logonExpectedNumber;
 
   /**
    * {@code reportConsumer} gets each application message once, in order. {@code logonConsumer} gets
-   * the times of each confirmed Logon and of its reply, and its kind.
+   * the times of each confirmed Logon and of its reply, its kind and its gateway.
    */
   FixSession(
       int firm,
-      Supplier<ClusterConfig.Gateway> gatewaySupplier,
-      Path gatewayDirectory,
+      List<ClusterConfig.Gateway> gateways,
+      RandomGenerator gatewayRandom,
       Consumer<FixMessage> reportConsumer,
       Consumer<String> violationConsumer,
       LogonConsumer logonConsumer) {
     this.logonConsumer = logonConsumer;
     this.firm = firm;
-    this.gatewaySupplier = gatewaySupplier;
-    this.gatewayDirectory = gatewayDirectory;
+    this.gateways = gateways;
+    this.gatewayRandom = gatewayRandom;
     this.reportConsumer = reportConsumer;
     this.violationConsumer = violationConsumer;
   }
@@ -92,13 +97,17 @@ final class FixSession {
     return nextSentNumber - 1;
   }
 
-  /** Makes the next Logon reset the sequence numbers. */
-  void requestReset() {
-    reset = Reset.DUE;
+  /** Continues the sequence numbers of {@code earlier}, as a firm that knows of no restore. */
+  void continueAfterRestore(FixSession earlier) {
+    reset = Reset.EXPECTED;
+    nextSentNumber = earlier.nextSentNumber;
+    nextExpectedNumber = earlier.nextExpectedNumber;
   }
 
   void logOn(boolean sendsNextExpectedNumber) throws IOException {
-    ClusterConfig.Gateway gateway = gatewaySupplier.get();
+    gatewayIndex = gatewayRandom.nextInt(gateways.size());
+    ClusterConfig.Gateway gateway = gateways.get(gatewayIndex);
+    Path gatewayDirectory = gateways.getFirst().directory();
     var address = new InetSocketAddress(gateway.host(), gateway.port());
     String password =
         Files.readString(gatewayDirectory.resolve("passwords/firm" + firm + ".password")).strip();
@@ -180,10 +189,14 @@ final class FixSession {
   private void handleMessage(FixMessage message) throws IOException {
     long number = message.getLong(Tag.MSG_SEQ_NUM);
     String type = message.getType();
+    if (reset == Reset.EXPECTED) {
+      handleReplyAfterRestore(message);
+      return;
+    }
     if (reset == Reset.UNCONFIRMED && !type.equals("A")) {
       // Only a gateway that has not stored the reset gives one of these reasons.
       String reason = message.get(Tag.TEXT);
-      if (reason.contains("too low") || reason.contains("log on with ResetSeqNumFlag")) {
+      if (reason.contains("too low") || reason.contains(RESET_DEMAND)) {
         reset = Reset.DUE;
       }
       disconnect();
@@ -201,7 +214,7 @@ final class FixSession {
     switch (type) {
       case "A" -> {
         state = State.LOGGED_ON;
-        logonConsumer.accept(logonRequestNanos, receiveNanos, getLogonKind(number));
+        logonConsumer.accept(logonRequestNanos, receiveNanos, getLogonKind(number), gatewayIndex);
         reset = Reset.NONE;
         gapEndNumber = Math.min(gapEndNumber, number);
       }
@@ -227,6 +240,17 @@ final class FixSession {
       gapEndNumber = highestReceivedNumber;
       sendResendRequest(nextExpectedNumber, 0);
     }
+  }
+
+  /** A confirmed Logon is recorded without a reset, which the checker rejects. */
+  private void handleReplyAfterRestore(FixMessage message) {
+    if (message.getType().equals("A")) {
+      logonConsumer.accept(logonRequestNanos, receiveNanos, LogonKind.PLAIN, gatewayIndex);
+      reset = Reset.DUE;
+    } else if (message.get(Tag.TEXT).contains(RESET_DEMAND)) {
+      reset = Reset.DUE;
+    }
+    disconnect();
   }
 
   private LogonKind getLogonKind(long replyNumber) {

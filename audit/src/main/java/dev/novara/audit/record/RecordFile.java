@@ -119,6 +119,17 @@ public final class RecordFile extends AbstractList<Entry> {
     return 0;
   }
 
+  /** Writes the header and the complete entries, without the sparse rest of the file. */
+  public void writeCopy(Path target) throws IOException {
+    long byteCount = HEADER_BYTES + size() * ENTRY_BYTES;
+    try (FileChannel channel = FileChannel.open(target, CREATE, READ, WRITE);
+        Arena arena = Arena.ofConfined()) {
+      channel
+          .map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena)
+          .copyFrom(memory.asSlice(0, byteCount));
+    }
+  }
+
   /** Allocates the pages of an empty record, so that its first entries cause no page faults. */
   void preallocate(long byteCount) {
     if (isEmpty()) {

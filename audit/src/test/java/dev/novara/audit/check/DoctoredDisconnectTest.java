@@ -133,20 +133,54 @@ class DoctoredDisconnectTest extends CorrectHistory {
   @Test
   void rejectsAFixOrderWithoutARegistration() {
     var order = new Request(FIRM, OrderType.LIMIT, OrderFlags.BUY, 1, 0, 90, 1);
-    checkGatewayStep(new LogStep(1, 1, order, RESTS));
+    checkGatewaySteps(new LogStep(1, 1, order, RESTS));
     assertThat(findings.getBrokenPromises()).containsExactly(Promise.DISCONNECT);
   }
 
   @Test
   void rejectsTheRegistrationOfAFixFirmThatDidNotAsk() {
-    checkGatewayStep(createRegistration(2));
+    checkGatewaySteps(createRegistration(2));
     assertThat(findings.getBrokenPromises()).contains(Promise.DISCONNECT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsABindThatEndsTheRegistrationOfRestingOrders(boolean hasRestingOrder) {
+    var order = new Request(FIRM, OrderType.LIMIT, OrderFlags.BUY, 1, 0, 90, 1);
+    var cancel = new Request(FIRM, OrderType.CANCEL, 0, 2, hasRestingOrder ? 7 : 1, 0, 0);
+    checkGatewaySteps(
+        createRegistration(FIRM),
+        new LogStep(2, 1, order, RESTS),
+        new LogStep(3, 1, cancel, RESTS),
+        createRegistration(FIRM, 0));
+
+    assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT))
+        .isEqualTo(hasRestingOrder);
+  }
+
+  @Test
+  void acceptsTheBindOfAFixFirmWithoutARegistration() {
+    checkGatewaySteps(createRegistration(2, 0));
+    assertThat(findings.getBrokenPromises()).doesNotContain(Promise.DISCONNECT);
+  }
+
+  @Test
+  void rejectsABindOfAFirmOfALocalLane() {
+    log.add(new LogStep(3, 2, createRegistration(2, 0).request(), RESTS));
+    assertThat(checkHistory()).contains(Promise.DISCONNECT);
+  }
+
+  @Test
+  void rejectsABindForGatewayRecordsOfAFirmWithoutFix() {
+    int code = ControlKind.SET_CANCEL_ON_DISCONNECT.getCode();
+    log.add(new LogStep(3, 2, new Request(FIRM, OrderType.CONTROL, 0, 0, 0, code, 1), RESTS));
+    assertThat(checkHistory()).contains(Promise.DISCONNECT);
   }
 
   @Test
   void acceptsACancelAfterTheEndOfAFixSession() {
     logOnAndEnterOrder("A", 0);
-    session.addLogon(10, 10, FixRecord.LogonKind.PLAIN);
+    session.addLogon(10, 10, FixRecord.LogonKind.PLAIN, 0);
     addCancelReport("A");
     logOnAndEnterOrder("B", 20);
     assertThat(hasSessionViolation()).isFalse();
@@ -159,14 +193,35 @@ class DoctoredDisconnectTest extends CorrectHistory {
     assertThat(hasSessionViolation()).isTrue();
   }
 
-  @Test
-  void rejectsACancelWithinAFixSessionUnlessTheGatewayWasPaused() {
+  /** The session is at gateway 0, from 10 to 20 ns. */
+  @ParameterizedTest
+  @CsvSource({"0, 11, false", "0, 1, true", "0, 21, true", "1, 11, true"})
+  void rejectsACancelWithinAFixSessionUnlessItsGatewayWasPaused(
+      int gatewayIndex, long pauseNanos, boolean isViolation) {
     logOnAndEnterOrder("A", 10);
     addCancelReport("A");
-    outages.add(new Outage(11, 12));
-    assertThat(hasSessionViolation()).isFalse();
-    outages.set(0, new Outage(1, 2));
-    assertThat(hasSessionViolation()).isTrue();
+    session.addLogon(20, 20, FixRecord.LogonKind.PLAIN, 0);
+    setGatewayOutage(gatewayIndex, new Outage(pauseNanos, pauseNanos + 1));
+    assertThat(hasSessionViolation()).isEqualTo(isViolation);
+  }
+
+  /** The session is at gateway 0. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void rejectsARegistrationLongAfterTheGatewayOfItsSessionStopped(
+      int gatewayIndex, boolean isLate) {
+    session.addLogon(0, 0, FixRecord.LogonKind.PLAIN, 0);
+    setGatewayOutage(gatewayIndex, new Outage(1_000 * MILLISECOND, 2_600 * MILLISECOND));
+    history.addFixRecords(List.of(session), 1);
+    timeChecker.checkStep(createRegistration(FIRM), null);
+    applyRequests(0, 5_000);
+
+    assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isLate);
+  }
+
+  private void setGatewayOutage(int gatewayIndex, Outage outage) {
+    history.gatewayOutages.addAll(List.of(List.of(), List.of()));
+    history.gatewayOutages.set(gatewayIndex, List.of(outage));
   }
 
   /** The results around its steps confine the registration to the time from 100 to 200 ns. */
@@ -175,7 +230,7 @@ class DoctoredDisconnectTest extends CorrectHistory {
   void rejectsAConfirmationWithoutARegistration(
       long requestNanos, long confirmationNanos, boolean isViolation) {
     history.releaseStartNanos = 0;
-    session.addLogon(requestNanos, confirmationNanos, FixRecord.LogonKind.PLAIN);
+    session.addLogon(requestNanos, confirmationNanos, FixRecord.LogonKind.PLAIN, 0);
     Entry connection = Entry.createMarker(Kind.CONNECTED, confirmationNanos, requestNanos, 0);
     var fixFindings = new Findings();
 
@@ -191,7 +246,7 @@ class DoctoredDisconnectTest extends CorrectHistory {
   void rejectsAConfirmationIfTheLogHasNoRegistration(boolean isLogon) {
     history.releaseStartNanos = 0;
     if (isLogon) {
-      session.addLogon(0, 1, FixRecord.LogonKind.PLAIN);
+      session.addLogon(0, 1, FixRecord.LogonKind.PLAIN, 0);
       history.addFixRecords(List.of(session), 1);
     } else {
       insertAfter(SELL_FINAL, Entry.createMarker(Kind.CONNECTED, 1, 0, 0));
@@ -210,16 +265,15 @@ class DoctoredDisconnectTest extends CorrectHistory {
     return checker;
   }
 
-  private void checkGatewayStep(LogStep step) {
+  private void checkGatewaySteps(LogStep... steps) {
     history.uncheckedLane = 0;
     history.addFixRecords(List.of(session), 1);
     var lane = new LaneChecker(0, List.of(), VENUE, history, findings, new Timings(VENUE));
-    new LogChecker(VENUE, List.of(lane), createControlChecker(), _ -> 0, history, findings)
-        .accept(step);
+    List.of(steps).forEach(new LogChecker(VENUE, List.of(lane), createControlChecker(), _ -> 0, history, findings));
   }
 
   private void logOnAndEnterOrder(String id, long nowNanos) {
-    session.addLogon(nowNanos, nowNanos, FixRecord.LogonKind.PLAIN);
+    session.addLogon(nowNanos, nowNanos, FixRecord.LogonKind.PLAIN, 0);
     session.requests().add(FixMessage.parse("35=D|54=1|44=100|38=1|11=" + id));
     session
         .reports()
@@ -235,7 +289,10 @@ class DoctoredDisconnectTest extends CorrectHistory {
   }
 
   private boolean hasSessionViolation() {
-    new FixChecker(session, 1, 0, outages, findings).finish(List.of());
+    history.addFixRecords(List.of(session), 1);
+    // The restore omits the comparison with the book.
+    history.addRestore(0, 0, 0);
+    new FixChecker(session, history.fixPeriods.getFirst(), history, findings).finish(List.of());
     assertThat(findings.getBrokenPromises()).doesNotContain(Promise.FIX);
     return findings.getBrokenPromises().contains(Promise.DISCONNECT);
   }

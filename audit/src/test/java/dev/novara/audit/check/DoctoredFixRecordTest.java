@@ -145,10 +145,13 @@ class DoctoredFixRecordTest {
       if (text.contains("=")) {
         record.reports().add(FixMessage.parse(text));
       } else {
-        record.addLogon(0, 0, FixRecord.LogonKind.valueOf(text));
+        record.addLogon(0, 0, FixRecord.LogonKind.valueOf(text), 0);
       }
     }
-    var checker = new FixChecker(record, 1, lastKeptStep, List.of(), findings);
+    var history = new RunHistory();
+    history.addFixRecords(List.of(record), 1);
+    history.addRestore(0, lastKeptStep, 0);
+    var checker = new FixChecker(record, history.fixPeriods.getFirst(), history, findings);
     var trade = new Event(Event.TRADE, 0, 1, 5, 1, OrderFlags.BUY, 100, 3);
     checker.accept(
         new LogStep(
