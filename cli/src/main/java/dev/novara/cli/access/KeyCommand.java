@@ -4,6 +4,8 @@ import dev.novara.cli.FeedAccess;
 import dev.novara.cli.control.ControlOptions;
 import dev.novara.cluster.command.ConfigOption;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -95,6 +97,8 @@ public final class KeyCommand {
     ClusterConfig config = control.readConfig();
     FeedAccess access = FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT);
     access.keys().checkOwnership();
+    // A confirmation names the epoch of the incarnation's first step, so that step must be final.
+    control.submitControl(ControlStep.create(ControlKind.NO_OP, 0));
     EpochHistory history = IncarnationQuery.findHistory(access, control.getTimeout());
     access.keys().confirmRevocations(history, copies == null ? List.of() : copies);
     Map<Principal, Long> keySteps =

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.novara.cli.CommandResult;
+import dev.novara.cli.FeedAccess;
 import dev.novara.cli.HostFiles;
 import dev.novara.cli.StoredCluster;
 import dev.novara.cli.control.ControlOptions;
@@ -145,6 +146,17 @@ class RestoredKeysTest {
     assertKeyIsAccepted();
   }
 
+  @Test
+  void confirmationBeforeAnyOtherStepSurvivesAnElection() throws IOException {
+    unpackUpgradedBackup();
+    restoreBackup();
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
+      cluster.stopInOrder();
+    }
+    assertKeyIsAccepted();
+  }
+
   /** The first epoch after a restore of the stored backup has a step, which upgrades the log. */
   private void unpackUpgradedBackup() throws IOException {
     configFile = StoredCluster.VERSION_2.unpackFiles(directory);
@@ -175,7 +187,10 @@ class RestoredKeysTest {
   private Path adoptEpochOfFirstRestore() throws IOException {
     restoreBackup();
     try (var cluster = LocalCluster.start(configFile, directory)) {
-      runCommand("key confirm").assertSuccess();
+      // Unlike the command, this logs no step, as `key confirm` of release 0.5.0 did not.
+      Duration timeout = Duration.ofMinutes(1);
+      FeedAccess access = FeedAccess.load(cluster.getConfig(), Principal.OPERATOR, timeout);
+      access.keys().confirmRevocations(IncarnationQuery.findHistory(access, timeout), List.of());
       cluster.stopInOrder();
     }
     Path confirmedFile =
