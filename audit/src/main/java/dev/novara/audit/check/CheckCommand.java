@@ -33,13 +33,19 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--pruned", description = "The log was pruned, so a replica may lack steps.")
   private boolean isPruned;
 
+  @Option(
+      names = "--last-legacy-epoch",
+      paramLabel = "N",
+      description = "The last epoch in which a release before 0.3.0 ran the cluster.")
+  private int lastLegacyEpoch;
+
   @Override
   public Integer call() throws IOException {
     var findings = new Findings();
     ClusterConfig cluster = ClusterFile.read(config);
     var history = new RunHistory();
     history.isPruned = isPruned;
-
+    history.lastLegacyEpoch = lastLegacyEpoch;
     RecordRestoreCommand.readRestores(directory, history);
     List<FixRecord> fixRecords = FixRecordFile.readRecords(directory);
     history.addFixRecords(fixRecords, 1);

@@ -120,10 +120,14 @@ public final class ClusterCheck {
       }
       checkCertificates(queries, history.isPruned ? finalStep : 1, finalStep);
       int firm = venue.firmCount() - 1;
-      readLog(
-          keys.loadCredentials(Principal.ofFirm(firm)),
-          finalStep,
-          new AnonymityChecker(firm, findings));
+      // Release 0.1.0 formatted no firm keys.
+      if (history.lastLegacyEpoch == 0
+          || Files.exists(cluster.keyDirectory().resolve("firm" + firm + ".key"))) {
+        readLog(
+            keys.loadCredentials(Principal.ofFirm(firm)),
+            finalStep,
+            new AnonymityChecker(firm, findings));
+      }
     } catch (FeedException exception) {
       findings.addViolation(Promise.RECOVERY, "a query failed: " + exception.getMessage());
     }

@@ -49,7 +49,7 @@ final class LogChecker implements Consumer<LogStep> {
   private final Venue venue;
   private final List<LaneChecker> lanes;
   private final Findings findings;
-
+  private final int lastLegacyEpoch;
   private final RunHistory history;
   private final DisconnectTimeChecker disconnectTimeChecker;
   private final ReferenceBook book;
@@ -86,7 +86,7 @@ final class LogChecker implements Consumer<LogStep> {
       RunHistory history,
       Findings findings) {
     this.history = history;
-
+    lastLegacyEpoch = history.lastLegacyEpoch;
     disconnectTimeChecker =
         new DisconnectTimeChecker(
             venue, lane -> lanes.get(lane).getEntries(), hostByEpoch, history, findings);
@@ -248,10 +248,11 @@ final class LogChecker implements Consumer<LogStep> {
       claimCount++;
     }
     Request request = step.request();
-    if (request.type() != OrderType.CONTROL) {
+    if (request.type() != OrderType.CONTROL && step.epoch() > lastLegacyEpoch) {
       controlChecker.checkRequest(step.step());
     }
-    registrationChecker.checkStep(step, claimCount > 0 || isOfGateway(step));
+    registrationChecker.checkStep(
+        step, claimCount > 0 || isOfGateway(step), step.epoch() <= lastLegacyEpoch);
     disconnectTimeChecker.checkStep(step, result);
     confirmationChecker.addStep(step, result);
     if (claimCount > 1) {
@@ -349,10 +350,13 @@ final class LogChecker implements Consumer<LogStep> {
 
   private Request getLoggedForm(Request request, int resultCode, int lane) {
     int code;
-    boolean isAmend = request.type() == OrderType.AMEND;
+    // Amends and day orders are malformed before release 0.3.0.
+    boolean isUpgraded = lastEpoch > lastLegacyEpoch;
+    boolean isAmend = isUpgraded && request.type() == OrderType.AMEND;
     if (!isAmend && (request.type() < OrderType.LIMIT || request.type() > OrderType.MASS_CANCEL)) {
       code = ResultCode.INVALID_TYPE;
-    } else if ((request.flags() & ~OrderFlags.getValidFlags(request.type())) != 0) {
+    } else if ((request.flags() & ~OrderFlags.getValidFlags(request.type())) != 0
+        || (!isUpgraded && OrderFlags.isDayOrder(request.type(), request.flags()))) {
       code = ResultCode.INVALID_FLAGS;
     } else if (request.orderId() < 1) {
       code = ResultCode.INVALID_ID;

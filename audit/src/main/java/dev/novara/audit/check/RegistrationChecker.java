@@ -20,15 +20,16 @@ final class RegistrationChecker {
    * Takes each step of the log.
    *
    * @param isRecorded whether a lane recorder or a FIX firm, which always register, sent the step
+   * @param isLegacy whether its release may not have logged registrations
    */
-  void checkStep(LogStep step, boolean isRecorded) {
+  void checkStep(LogStep step, boolean isRecorded, boolean isLegacy) {
     int firm = step.request().firm();
     if (step.request().type() == OrderType.CONTROL) {
       ControlStep control = ReferenceControls.decodeControl(step.request());
       if (control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT) {
         registeredFirms.set(firm, control.value() > 0);
       }
-    } else if (!registeredFirms.get(firm) && needsRegistration(step, isRecorded)) {
+    } else if (!isLegacy && !registeredFirms.get(firm) && needsRegistration(step, isRecorded)) {
       findings.addViolation(Promise.DISCONNECT, "no registration is in force at " + step);
     }
   }

@@ -48,6 +48,9 @@ public final class RunHistory {
   /** A lane whose files were damaged or that a gateway owns, so that it has no valid record. */
   public int uncheckedLane = ClusterCheck.NO_LANE;
 
+  /** The last epoch of a release before 0.3.0, or 0. */
+  public int lastLegacyEpoch;
+
   /** The last epoch of any earlier release, or 0. */
   public int lastOldReleaseEpoch;
 

@@ -105,9 +105,11 @@ final class AuditCluster implements AutoCloseable {
                 "init",
                 "--lanes=" + settings.laneCount(),
                 "--firms=" + settings.firmCount(),
-                "--book-capacity=" + settings.bookCapacity(),
-                "--gateway-lanes="
-                    + ((settings.hasGateway() ? 1 : 0) + (settings.hasNetworkLanes() ? 2 : 0))));
+                "--book-capacity=" + settings.bookCapacity()));
+    if (!isFirstRelease()) {
+      int gatewayLaneCount = (settings.hasGateway() ? 1 : 0) + (settings.hasNetworkLanes() ? 2 : 0);
+      options.add("--gateway-lanes=" + gatewayLaneCount);
+    }
     if (settings.hasNetworkLanes()) {
       options.add("--ingress-threads=" + settings.ingressThreadCount());
     }
@@ -159,6 +161,11 @@ final class AuditCluster implements AutoCloseable {
   void setInstallation(Path installation) throws IOException {
     Files.deleteIfExists(installationLink);
     Files.createSymbolicLink(installationLink, installation.toAbsolutePath());
+  }
+
+  /** Returns whether the installation is of release 0.1.0, which has no gateway and no controls. */
+  boolean isFirstRelease() {
+    return !Files.exists(installationLink.resolve("lib/gateway"));
   }
 
   /** Returns the replicas, sequencers, guards and gateways. */

@@ -11,11 +11,26 @@ import dev.novara.protocol.feed.ReplicaStatus;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 
 /** Lets an earlier release and its recorders write the data, and then follows the changelog. */
 final class UpgradeScenario {
   /** Past the first snapshot. */
   private static final long FIRST_STAGE_STEPS = 70_000;
+
+  private static final Map<VenueLimit, Long> NEW_CLUSTER_LIMITS =
+      Map.of(
+          VenueLimit.MAX_QUANTITY,
+          1_000_000L,
+          VenueLimit.MAX_NOTIONAL,
+          10_000_000_000L,
+          VenueLimit.MAX_RESTING_ORDERS,
+          250_000L,
+          VenueLimit.MAX_REQUEST_RATE,
+          1_000_000L,
+          VenueLimit.PRICE_BAND_BPS,
+          1_000L);
 
   private final AuditCluster cluster;
   private final ClusterCheck check;
@@ -34,11 +49,13 @@ final class UpgradeScenario {
    * The servers get SIGTERM if {@code isOrderly}, else SIGKILL. The clients are killed under load.
    */
   void run(boolean isOrderly) throws IOException, InterruptedException {
-    if (cluster.runRequiredCommand("--version").matches("(?s).*novara 0\\.[12]\\..*")) {
-      throw new NovaraException("--upgrade-from needs release 0.3.0 or later");
+    boolean isFirstRelease = cluster.isFirstRelease();
+    boolean isLegacyRelease =
+        cluster.runRequiredCommand("--version").matches("(?s).*novara 0\\.[12]\\..*");
+    if (!isFirstRelease) {
+      cluster.runRequiredCommand("firm", "set-limits", "--firm=1", "--max-quantity=15");
+      history.confirmedControls.add(ControlStep.createFirmLimit(1, VenueLimit.MAX_QUANTITY, 15));
     }
-    cluster.runRequiredCommand("firm", "set-limits", "--firm=1", "--max-quantity=15");
-    history.confirmedControls.add(ControlStep.createFirmLimit(1, VenueLimit.MAX_QUANTITY, 15));
     waitForFinalStep(FIRST_STAGE_STEPS);
     List<ManagedProcess> restarted =
         List.of(cluster.sequencers.getFirst(), cluster.replicas.getLast());
@@ -53,14 +70,29 @@ final class UpgradeScenario {
     } else {
       ManagedProcess.killAll(cluster.processes);
     }
+    if (isFirstRelease) {
+      cluster.emptyLaneDirectories();
+    }
     cluster.setInstallation(AuditCluster.INSTALLATION_DIRECTORY);
+    if (cluster.hasFixGateway()) {
+      cluster.runRequiredCommand("key", "add-gateways");
+    }
     history.releaseStartNanos = System.nanoTime();
     cluster.replicas.forEach(ManagedProcess::restart);
     history.lastOldReleaseEpoch = waitForPromisedEpoch();
+    history.lastLegacyEpoch = isLegacyRelease ? history.lastOldReleaseEpoch : 0;
     cluster.processes.stream()
         .filter(process -> !cluster.replicas.contains(process))
         .forEach(ManagedProcess::restart);
     injector.waitUntilReplicasAreSynced();
+    if (isFirstRelease) {
+      for (Map.Entry<VenueLimit, Long> limit : NEW_CLUSTER_LIMITS.entrySet()) {
+        String option = limit.getKey().name().toLowerCase(Locale.ROOT).replace('_', '-');
+        cluster.runRequiredCommand("set-limits", "--" + option + "=" + limit.getValue());
+        history.confirmedControls.add(
+            ControlStep.createVenueLimit(limit.getKey(), limit.getValue()));
+      }
+    }
   }
 
   private void waitForFinalStep(long step) throws IOException, InterruptedException {

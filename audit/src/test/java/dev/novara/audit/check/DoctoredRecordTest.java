@@ -396,11 +396,11 @@ class DoctoredRecordTest extends CorrectHistory {
     appendControls(
         new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, 3, 0, 1),
         new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, 3, 0, 0));
-    checker.checkStep(log.get(log.size() - 2), false);
-    checker.checkStep(step, true);
+    checker.checkStep(log.get(log.size() - 2), false, false);
+    checker.checkStep(step, true, false);
     assertThat(findings.getBrokenPromises()).isEmpty();
-    checker.checkStep(log.getLast(), false);
-    checker.checkStep(step, true);
+    checker.checkStep(log.getLast(), false, false);
+    checker.checkStep(step, true, false);
     assertThat(findings.getBrokenPromises()).containsExactly(Promise.DISCONNECT);
   }
 
