@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -70,6 +71,13 @@ final class LaneChecker {
   private Entry lastEvent = Entry.createMarker(Kind.EVENT, 0, 0, 0);
   private long openNanos;
   private long nextEventSequence;
+
+  /** Follows the last event that was delivered or revoked unseen. A resume does not reset it. */
+  private long unseenEventSequence;
+
+  /** When the first client was opened that ended inside a poll after the last event, if any. */
+  private OptionalLong interruptedOpenNanos = OptionalLong.empty();
+
   private long lastFinalStep;
   private long drainedStep = -1;
   private boolean isChecked;
@@ -301,10 +309,26 @@ final class LaneChecker {
     }
     Entry original = inheritedOriginals.remove(outcome.copyAs(originalKind, 0));
     if (original == null) {
-      return interruptedRevocations.remove(outcome.copyAs(outcomeKind, 0));
+      return interruptedRevocations.remove(outcome.copyAs(outcomeKind, 0))
+          || acceptUnseenEventRevocation(outcome);
     }
     findings.addCount("revocations after a resume", 1);
     addRevocation(outcome, original);
+    return true;
+  }
+
+  /**
+   * The state file has all events of an interrupted poll, and not how many of them it delivered.
+   */
+  private boolean acceptUnseenEventRevocation(Entry outcome) {
+    if (outcome.kind() != Kind.EVENT_REVOKED
+        || interruptedOpenNanos.isEmpty()
+        || outcome.sequence() < unseenEventSequence) {
+      return false;
+    }
+    unseenEventSequence = outcome.sequence() + 1;
+    findings.addCount("revocations of an interrupted poll's undelivered events", 1);
+    addRevocation(outcome, outcome.copyAs(Kind.EVENT, interruptedOpenNanos.getAsLong()));
     return true;
   }
 
@@ -332,6 +356,9 @@ final class LaneChecker {
   }
 
   private void checkOpen(Entry open) {
+    if (open.flags() == 0 && index > 0 && interruptedOpenNanos.isEmpty()) {
+      interruptedOpenNanos = OptionalLong.of(openNanos);
+    }
     openNanos = open.timeNanos();
     hasMoved |= open.step() != entries.getFirst().step();
     // The client notes an outcome before its callback, and reports no delay for it afterwards. A
@@ -510,6 +537,8 @@ final class LaneChecker {
       eventsAfterFinal.add(event.sequence());
     }
     nextEventSequence = event.sequence() + 1;
+    unseenEventSequence = nextEventSequence;
+    interruptedOpenNanos = OptionalLong.empty();
     lastEvent = event;
     openEvents.put(event.sequence(), event);
   }

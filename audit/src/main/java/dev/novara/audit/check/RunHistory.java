@@ -19,8 +19,8 @@ public final class RunHistory {
   record Restore(long timeNanos, long lastStep, long oldFinalStep) {}
 
   /**
-   * The sessions between two restores. Their firms had no order before {@code firstStep},
-   * and the first {@code restoreCount} restores precede them.
+   * The sessions between two restores. Their firms had no order before {@code firstStep}, and the
+   * first {@code restoreCount} restores precede them.
    */
   record FixPeriod(List<FixRecord> records, long firstStep, int restoreCount) {}
 
@@ -80,7 +80,8 @@ public final class RunHistory {
 
   /** A session depends on its gateway from its Logon's reply until the next Logon's request. */
   private void addSessionOutages(FixRecord record) {
-    List<Outage> firmOutages = sessionOutages.computeIfAbsent(record.firm(), _ -> new ArrayList<>());
+    List<Outage> firmOutages =
+        sessionOutages.computeIfAbsent(record.firm(), _ -> new ArrayList<>());
     // The outages that follow the record are not listed yet.
     long endNanos = Long.MAX_VALUE;
     for (FixMessage logon : record.requests().reversed()) {

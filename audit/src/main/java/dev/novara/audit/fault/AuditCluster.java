@@ -91,8 +91,7 @@ final class AuditCluster implements AutoCloseable {
    * Formats the cluster in {@code directory} with the release in {@code installation}, and starts
    * nothing.
    */
-  AuditCluster(
-      Path installation, Path directory, Settings settings, Findings findings)
+  AuditCluster(Path installation, Path directory, Settings settings, Findings findings)
       throws IOException, InterruptedException {
     this.directory = directory;
     this.settings = settings;

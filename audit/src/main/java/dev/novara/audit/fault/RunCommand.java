@@ -256,8 +256,7 @@ public final class RunCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Path installation =
         oldInstallation != null ? oldInstallation : AuditCluster.INSTALLATION_DIRECTORY;
-    try (var cluster =
-        new AuditCluster(installation, directory, chooseSettings(seed), findings)) {
+    try (var cluster = new AuditCluster(installation, directory, chooseSettings(seed), findings)) {
       var check = new ClusterCheck(cluster.getConfig(), findings);
       var history = new RunHistory();
       history.uncheckedLane = cluster.getUncheckedLane();

@@ -269,7 +269,10 @@ class DoctoredDisconnectTest extends CorrectHistory {
     history.uncheckedLane = 0;
     history.addFixRecords(List.of(session), 1);
     var lane = new LaneChecker(0, List.of(), VENUE, history, findings, new Timings(VENUE));
-    List.of(steps).forEach(new LogChecker(VENUE, List.of(lane), createControlChecker(), _ -> 0, history, findings));
+    List.of(steps)
+        .forEach(
+            new LogChecker(
+                VENUE, List.of(lane), createControlChecker(), _ -> 0, history, findings));
   }
 
   private void logOnAndEnterOrder(String id, long nowNanos) {

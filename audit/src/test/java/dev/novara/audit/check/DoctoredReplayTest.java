@@ -72,6 +72,23 @@ class DoctoredReplayTest extends CorrectHistory {
   }
 
   @Test
+  void acceptsTheRevocationOfAnUndeliveredEventOnlyFromAnInterruptedPoll() {
+    entries.add(entries.indexOf(REPLAYED_SELL), FILL_REVOCATION.copyWithSequence(3));
+    assertThat(checkHistory()).isEmpty();
+    int resumeIndex = entries.indexOf(RESUMED);
+    entries.set(resumeIndex + 1, Entry.createOpen(0, 0, 0, resumeIndex, true));
+    assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void rejectsTheRevocationOfAnUndeliveredEventThatTheLogHas() {
+    entries.add(
+        entries.indexOf(REPLAYED_SELL),
+        MAKER_FILL.copyAs(Kind.EVENT_REVOKED, 0).copyWithSequence(3));
+    assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
   void rejectsTheRevocationOfAnOpenResultThatTheLogHas() {
     entries.add(entries.indexOf(REPLAYED_SELL), BUY_FINAL.copyAs(Kind.REVOKED, 0));
     assertThat(checkHistory()).containsExactly(Promise.P6);
