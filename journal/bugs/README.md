@@ -453,6 +453,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`lane revoke` as root left lane files with which no sequencer could start](root-lane-revoke-stops-venue.md)
 - [A saved key directory gave a revoked lane back to its user](saved-key-directory-revives-grant.md)
 - [Replicas ignored a second `key confirm`](second-key-confirm-ignored.md)
+- [`key confirm` succeeded, and the next election ended it](key-confirm-ends-at-first-election.md)
 - [A second restore inherited the first one's `key confirm`](second-restore-inherits-key-confirm.md)
 - [Under the systemd units, a grant's stale user id kept the lane's key](stale-user-id-reads-read-only-key.md)
 - [A start during `lane revoke` gave the lane back to the former user](start-restores-revoked-grant.md)
@@ -492,6 +493,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The audit took a lost event for a kept one if it was delivered after the restore](audit-dates-lost-events-by-delivery.md)
 - [The audit expected a response to an offer that was never sent](audit-expects-response-to-unsent-offer.md)
 - [A lane's file stayed truncated for up to 43 minutes](audit-outlasts-lane-detachment.md)
+- [The audit rejected the revocation of an event that was never delivered](audit-rejects-revocation-of-undelivered-event.md)
 - [The audit stopped a FIX firm between the two reports of its last order](audit-stops-between-two-reports.md)
 - [`bench` called a log invalid while its replica repaired it](bench-check-races-repair.md)
 - [A test of an old copy raced with the idle lane's first marker](old-copy-test-races-with-marker.md)
