@@ -29,7 +29,6 @@ import dev.novara.sequencer.lanefile.LaneFileMappings;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import dev.novara.sequencer.round.ResponderFiles;
-import dev.novara.sequencer.round.ScratchEngine;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -148,7 +147,6 @@ public final class SequencerProcess implements AutoCloseable {
     }
     node.getProposer().getOwnReport().setPriority(member.cpus().size());
     node.getReplicationAgent().setWarmingUp(config.idleMode() == IdleMode.SPIN);
-    ScratchEngine scratchEngine = resources.add(new ScratchEngine(SystemNanoClock.INSTANCE));
     AgentThreads threads = resources.add(new AgentThreads());
     restrictProcessIfPinned(backgroundCpus);
 
@@ -174,7 +172,6 @@ public final class SequencerProcess implements AutoCloseable {
               waitForCatchUp(node.getReplicationAgent());
             }
             warmUp(node, eventLog);
-            node.getEngine().setScratchEngine(scratchEngine);
           }
           if (cpuExchange != null) {
             cpuExchange.start();

@@ -29,7 +29,6 @@ import dev.novara.sequencer.round.Guard;
 import dev.novara.sequencer.round.RoundCounters;
 import dev.novara.sequencer.round.RoundEngine;
 import dev.novara.sequencer.round.RoundWarmUp;
-import dev.novara.sequencer.round.ScratchEngine;
 import dev.novara.sequencer.round.StepQueue;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -108,7 +107,6 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
     gate.setStepLimit(Long.MAX_VALUE);
     var trace = CommitTrace.create(directory.resolve("trace"), TRACE_CAPACITY);
     engine = new RoundEngine(control, lanes, 0, book, queue, gate, CLOCK, counters, trace);
-    engine.setScratchEngine(new ScratchEngine(CLOCK));
     engine.activate(1);
     guards =
         IntStream.range(0, 2)

@@ -5,26 +5,24 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an idle sequencer's caches filled. After 10 ms without it, a round takes over 10 us of
  * cache and TLB misses, and loses. <i>Dry runs</i> are rounds of made-up requests that are rolled
- * back, and touch the data of a round. A {@link ScratchEngine} runs all of its code. See
- * journal/race-after-idle.md.
+ * back. A request that arrives during such work must still have time for its own round, so a duty
+ * cycle does at most one piece of about 1.5 us. See journal/race-after-idle.md.
  */
 final class CacheWarmer {
   /** The requests of one dry run. They are of different firms, unless the venue has fewer. */
-  static final int REQUEST_COUNT = 4;
+  static final int REQUEST_COUNT = 2;
 
   private static final int INTERVAL_NANOS = 6000;
-  private static final int PRICE_RANGE = 64;
 
-  /**
-   * A lone request can expire behind a scratch round, and a recent step has left the same code
-   * cached. So scratch rounds start only after this many dry runs without a step.
-   */
-  private static final int MIN_IDLE_RUNS = 16;
+  /** A round with requests leaves the caches filled for at least this long. */
+  private static final int FIRST_INTERVAL_NANOS = 30_000;
+
+  /** The book's postponed work is done this long after the start of the last round. */
+  private static final int MAINTENANCE_DELAY_NANOS = 1500;
 
   private final OrderBook book;
   private final IdleFlow flow;
@@ -36,37 +34,34 @@ final class CacheWarmer {
   private final long[] requests = new long[REQUEST_COUNT];
 
   private long nextNanos;
-  private long lastStep;
-  private int idleRunCount;
-  private boolean isScratchRoundDue;
-  private volatile @Nullable ScratchEngine scratchEngine;
+  private long maintenanceNanos = Long.MAX_VALUE;
 
   CacheWarmer(OrderBook book, LaneSweeper sweeper, FirmGate firmGate) {
     this.book = book;
-    flow = new IdleFlow(book, PRICE_RANGE);
+    flow = new IdleFlow(book);
     this.sweeper = sweeper;
     this.firmGate = firmGate;
   }
 
-  void setScratchEngine(ScratchEngine engine) {
-    scratchEngine = engine;
+  /** Returns whether {@link #warmCaches} would do the book's postponed work, which takes longer. */
+  boolean isMaintenanceDue(long nowNanos) {
+    return nowNanos >= maintenanceNanos;
   }
 
-  /**
-   * Uses the time after an idle decision. In a long pause, a scratch round follows each dry run.
-   */
+  /** Uses the time after an idle decision. */
   void warmCaches(long nowNanos) {
-    ScratchEngine engine = scratchEngine;
-    if (isScratchRoundDue && engine != null) {
-      isScratchRoundDue = false;
-      engine.runRound(nowNanos);
+    if (isMaintenanceDue(nowNanos)) {
+      maintenanceNanos = Long.MAX_VALUE;
+      // Otherwise it would prolong a later round or dry run.
+      book.commit();
     } else {
       book.warmCaches();
     }
   }
 
-  void recordUse(long nowNanos) {
-    nextNanos = nowNanos + INTERVAL_NANOS;
+  void recordRound(long startNanos, boolean isDryRun) {
+    nextNanos = startNanos + (isDryRun ? INTERVAL_NANOS : FIRST_INTERVAL_NANOS);
+    maintenanceNanos = isDryRun ? Long.MAX_VALUE : startNanos + MAINTENANCE_DELAY_NANOS;
   }
 
   boolean isDue(long nowNanos) {
@@ -82,9 +77,6 @@ final class CacheWarmer {
       requests[index] = writeRequest(index * LaneLayout.SLOT_BYTES, nowNanos);
     }
     sweeper.warmLanes(requests);
-    idleRunCount = book.getLastStep() == lastStep ? Math.min(idleRunCount + 1, MIN_IDLE_RUNS) : 0;
-    lastStep = book.getLastStep();
-    isScratchRoundDue = idleRunCount == MIN_IDLE_RUNS;
     return slots.address();
   }
 

@@ -11,6 +11,9 @@ import java.util.SplittableRandom;
  * turns, and their prices and targets are those that real requests to the same book probably have.
  */
 final class IdleFlow {
+  /** A passive order is less than this many ticks behind the best price. */
+  private static final int PRICE_RANGE = 64;
+
   /** An order improves the best price, and a taker passes it, by up to this many ticks. */
   private static final int AGGRESSIVE_TICKS = 2;
 
@@ -31,17 +34,14 @@ final class IdleFlow {
   };
 
   private final OrderBook book;
-  private final int priceRange;
   private final SplittableRandom random = new SplittableRandom(1);
   private int firm;
   private long header;
   private long targetOrderId;
   private long priceQuantity;
 
-  /** A passive order is less than {@code priceRange} ticks behind the best price. */
-  IdleFlow(OrderBook book, int priceRange) {
+  IdleFlow(OrderBook book) {
     this.book = book;
-    this.priceRange = priceRange;
   }
 
   /** Replaces the request that the getters describe. */
@@ -55,7 +55,7 @@ final class IdleFlow {
         isCrossing
             ? (long) book.getBestPrice(side ^ OrderFlags.SELL) - (long) direction * AGGRESSIVE_TICKS
             : book.getBestPrice(side)
-                + (long) direction * (random.nextInt(priceRange) - AGGRESSIVE_TICKS);
+                + (long) direction * (random.nextInt(PRICE_RANGE) - AGGRESSIVE_TICKS);
     header = StepBatch.packHeader(firm, type, side);
     long targetDistance = (long) random.nextInt(2) * random.nextInt(TARGET_RANGE);
     targetOrderId =

@@ -172,11 +172,6 @@ public final class RoundEngine implements Agent {
     return firmGate.getRegistrationGate();
   }
 
-  /** Makes the engine run {@code engine}'s rounds while it is idle. Any thread may call it. */
-  public void setScratchEngine(ScratchEngine engine) {
-    warmer.setScratchEngine(engine);
-  }
-
   /** Makes a warm-up's engine run the vector code before it is compiled. */
   void setWarmingVectors(boolean isWarming) {
     isWarmingVectors = isWarming;
@@ -236,9 +231,11 @@ public final class RoundEngine implements Agent {
     // A dry run shares this call, so that it warms the same compiled code.
     if (hasRequests || (isRefreshDue && warmer.isDue(startNanos))) {
       runRound(startNanos, allowance, !hasRequests);
-      warmer.recordUse(startNanos);
+      warmer.recordRound(startNanos, !hasRequests);
     } else if (isRefreshDue) {
-      commit(startNanos - timing.idleAgeNanos(), startNanos, 0);
+      int newAgeNanos =
+          warmer.isMaintenanceDue(startNanos) ? timing.visibilityNanos() : timing.idleAgeNanos();
+      commit(startNanos - newAgeNanos, startNanos, 0);
       warmer.warmCaches(startNanos);
     }
 

@@ -115,7 +115,7 @@ final class RoundPlanner {
     commitAgeNanos = timing.commitAgeNanos();
     minReserveNanos = commitAgeNanos / 12;
     minWindowNanos = commitAgeNanos / 7;
-    stallMarginNanos = commitAgeNanos / 10;
+    stallMarginNanos = commitAgeNanos / 6;
     maxFinishNanos = Math.min(commitAgeNanos / 8 * 3, MAX_FINISH_NANOS);
     marginIncrementNanos = commitAgeNanos / 128f;
     windowNanos = commitAgeNanos / 2;

@@ -90,7 +90,6 @@ public final class RoundWarmUp {
   private void runRounds(BiConsumer<StepBatch, EventBatch> consumer) {
     try (var book = new OrderBook(VENUE);
         var bookWarmUp = new BookWarmUp();
-        var scratchEngine = new ScratchEngine(clock);
         var lanes =
             new ScratchLanes(
                 new LaneSettings(VENUE, 1, BOUND_NANOS, BOUND_NANOS), clock.nanoTime())) {
@@ -136,9 +135,6 @@ public final class RoundWarmUp {
               } while (book.isPending());
               engine.doWork();
               allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
-              if (round % 2 == 0) {
-                scratchEngine.runRound(clock.nanoTime());
-              }
               flow.readResponses();
               while (queue.drain(steps, events) > 0) {
                 consumer.accept(steps, events);
