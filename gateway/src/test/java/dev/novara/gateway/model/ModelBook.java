@@ -80,6 +80,10 @@ final class ModelBook {
       timeoutsByFirm.put(firm, value);
     } else if (kind == ControlKind.CANCEL_ALL) {
       cancelOrders(firm);
+    } else if (kind == ControlKind.CLOSE) {
+      // Every order counts as a day order.
+      orders.forEach(order -> addEvent(EventBatch.CANCEL, order.firm, 0, order, order.quantity));
+      orders.clear();
     } else if (kind == ControlKind.RESET_IDS) {
       cancelOrders(firm);
       lastIdsByFirm.remove(firm);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.EpochMicroClock;
@@ -118,16 +119,36 @@ public final class ModelVenue {
 
   /** Returns the order id and the quantity of each of the firm's fills. */
   public List<String> listFills(int firm) {
+    return listFills(
+        firm,
+        (event, role) ->
+            (role == 'M' ? event.getMakerOrderId() : event.getTakerOrderId())
+                + ":"
+                + event.getQuantity());
+  }
+
+  public List<String> listFillExecIds(int firm) {
+    return listFills(
+        firm,
+        (event, role) ->
+            FeedRecord.formatRecordId(
+                    event.getStep(), event.getRecordIndex(), event.getTimeMicros())
+                + "-"
+                + role);
+  }
+
+  /** {@code formatter} gets the role M for the maker, or T for the taker. */
+  private List<String> listFills(int firm, BiFunction<FeedEvent, Character, String> formatter) {
     List<String> fills = new ArrayList<>();
     for (Step step : steps) {
       for (long[] words : step.feedRecords) {
         if (ModelGateway.wrapRecord(words) instanceof FeedEvent event
             && event.getKind() == EventBatch.TRADE) {
           if (event.getMakerFirm() == firm) {
-            fills.add(event.getMakerOrderId() + ":" + event.getQuantity());
+            fills.add(formatter.apply(event, 'M'));
           }
           if (event.getTakerFirm() == firm) {
-            fills.add(event.getTakerOrderId() + ":" + event.getQuantity());
+            fills.add(formatter.apply(event, 'T'));
           }
         }
       }

@@ -37,6 +37,9 @@ public final class SimulatedFirm {
   /** The application messages and Logouts, once each and in order. */
   public final ArrayDeque<Message> reports = new ArrayDeque<>();
 
+  /** It holds from a Logon with ResetSeqNumFlag until its reply. */
+  public boolean isResetRequired;
+
   private final ModelVenue venue;
   private final List<Message> sentMessages = new ArrayList<>();
   private final Map<Integer, String> contentsByNumber = new HashMap<>();
@@ -61,6 +64,10 @@ public final class SimulatedFirm {
     return isLoggedOn;
   }
 
+  public int getExpectedNumber() {
+    return expectedNumber;
+  }
+
   public int getLogonReplyCount() {
     return logonReplyCount;
   }
@@ -75,7 +82,6 @@ public final class SimulatedFirm {
     connection = new Connection(new Socket(), null);
     isLoggedOn = false;
     requestedNumber = 0;
-    hasProvisionalResults |= extraFields.contains("7002=Y");
     if (extraFields.contains("141=Y")) {
       clearNumbers();
     }
@@ -94,6 +100,12 @@ public final class SimulatedFirm {
     send("35=A 98=0 108=120 141=Y" + extraFields);
   }
 
+  /** Sends a Logout, and no further request. */
+  public void logOut() {
+    isLoggedOn = false;
+    send("35=5");
+  }
+
   public void disconnect() {
     if (connection != null) {
       gateway.agent.postEndOfInput(number, connection, "closed");
@@ -109,20 +121,28 @@ public final class SimulatedFirm {
   /** Reads what the gateway has released. */
   public void poll() {
     for (byte[] bytes; connection != null && (bytes = connection.pollOutput()) != null; ) {
-      try {
-        for (var input = new ByteArrayInputStream(bytes); input.available() > 0; ) {
-          receiveMessage(MessageReader.readMessage(input));
-        }
-      } catch (IOException exception) {
-        throw new AssertionError(exception);
-      }
+      parseMessages(bytes).forEach(this::receiveMessage);
       if (bytes.length == 0) {
         disconnect();
       }
     }
   }
 
+  static List<Message> parseMessages(byte[] bytes) {
+    List<Message> messages = new ArrayList<>();
+    try {
+      for (var input = new ByteArrayInputStream(bytes); input.available() > 0; ) {
+        messages.add(MessageReader.readMessage(input));
+      }
+    } catch (IOException exception) {
+      throw new AssertionError(exception);
+    }
+    return messages;
+  }
+
   private void clearNumbers() {
+    isResetRequired = true;
+    requestedNumber = 0;
     sentMessages.clear();
     contentsByNumber.clear();
     expectedNumber = 1;
@@ -134,6 +154,11 @@ public final class SimulatedFirm {
     assertThatCode(() -> dictionary.validate(message)).doesNotThrowAnyException();
     int messageNumber = Integer.parseInt(getValue(message, 34));
     String type = getValue(message, 35);
+    isResetRequired &= !getValue(message, 141).equals("Y");
+    if (isResetRequired && !type.equals("5")) {
+      // It has a number of the earlier sequence.
+      return;
+    }
     boolean isResent = getValue(message, 43).equals("Y");
     assertThat(isResent || messageNumber >= expectedNumber)
         .as("%s has a new MsgSeqNum", message)
@@ -152,12 +177,14 @@ public final class SimulatedFirm {
     }
     if (type.equals("2") && !isResent) {
       resendMessages(Integer.parseInt(getValue(message, 7)));
+    } else if (type.equals("A") && message.isSetField(789)) {
+      resendMessages(Integer.parseInt(getValue(message, 789)));
     }
     if (type.equals("5")) {
       // A Logout is valid after a gap too.
       reports.add(message);
     }
-    if (messageNumber > expectedNumber && expectedNumber > requestedNumber) {
+    if (messageNumber > expectedNumber && !isResetRequired && expectedNumber > requestedNumber) {
       requestedNumber = messageNumber;
       send("35=2 7=" + expectedNumber + " 16=0");
     } else if (messageNumber <= expectedNumber && type.equals("4")) {
@@ -192,6 +219,7 @@ public final class SimulatedFirm {
   }
 
   private Message storeMessage(String fields) {
+    hasProvisionalResults |= fields.contains("7002=Y");
     sentMessages.add(createMessage(fields, sentMessages.size() + 1));
     return sentMessages.getLast();
   }
