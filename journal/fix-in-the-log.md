@@ -47,7 +47,10 @@ stalls feeds and finality, revokes blocks, and forces BUSY. Each request must ha
 
 The random runs passed at once. A scripted case found the one bug: a Logon without cancel on disconnect revived the cancel of an earlier session that the venue had already executed.
 
-An independent model tester found a second: [a repeated fill after a restore](bugs/restore-repeats-fill-without-flag.md). The simulation could not, because its random faults include no restore.
+An independent model tester found a second: [a repeated fill after a restore](bugs/restore-repeats-fill-without-flag.md). The simulation could not, because its random faults included no restore.
+
+`RandomResetRun` then added sequence resets, confirmations, Logouts, the optional tags, closes, restores and a drop copy. Its first 20 seeds found two more bugs, both with a restore: a
+[second answer without PossResend](bugs/restore-repeats-fill-without-flag.md), and a [commit from an invalid cache](bugs/stale-cache-commits-after-restore.md). A review of the same code just before had found neither.
 
 ## Speed
 

@@ -371,6 +371,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [While another host led, an order that was pending at a restart got no answer](pending-order-unanswered-after-restart.md)
 - [A refused Logon ended another program's registration](refused-logon-ends-registration.md)
 - [An unconfirmed Logon dropped a session's cancel](unconfirmed-logon-drops-disconnect-cancel.md)
+- [A gateway committed from a cache that a restore had made invalid](stale-cache-commits-after-restore.md)
 - [A refused Logon reset the sequence numbers](refused-logon-resets-numbers.md)
 - [An old copy was taken for a store whose lane returns, and a fill was never reported](released-lane-hides-old-copy.md)
 - [A request that is resent after `firm reset-ids` is applied again (open)](resend-after-id-reset.md)

@@ -85,6 +85,11 @@ public final class CacheFollower implements AutoCloseable {
     return Math.min(lane.getCompleteStep(), lane.getVerifiedStep());
   }
 
+  /** Returns the last epoch that the feed has named, or 0. */
+  public int getLastEpoch() {
+    return epochs.getLastEpoch();
+  }
+
   /** Returns the id that the last restore has given the log. A step must be final. */
   public long getIncarnation() {
     return epochs.getIncarnation(epochs.getLastEpoch());

@@ -171,7 +171,10 @@ public final class Firm implements SessionListener {
    */
   public void endRecovery() {
     tickSizes.applyConfiguredSize(!orders.getOpenOrders().isEmpty());
-    sessionStore.endPossibleResends();
+    if (sessionStore.isMarkingPossibleResends()) {
+      // The failures of the pending requests, which may have had answers, are not yet reported.
+      venue.runAfterResults(sessionStore::endPossibleResends);
+    }
     notices.revokeOpenNotices();
     onLogout();
     upgradedOrders.resumeRequests();

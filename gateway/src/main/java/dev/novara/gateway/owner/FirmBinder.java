@@ -43,6 +43,7 @@ final class FirmBinder {
   private @Nullable String failure;
   private long attemptIndex;
   private long timeoutNanos;
+  private int fenceEpoch;
   private long fenceStep;
   private long retryNanos;
   private long unboundNanos;
@@ -115,7 +116,10 @@ final class FirmBinder {
 
   /** Returns true once for each binding, when the cache has reached its fence. */
   boolean tryPassFence() {
-    if (state != State.FENCED || follower.getCompleteStep(firm) < fenceStep) {
+    // Until the feed names the fence's epoch, the cached steps can be ones that a restore has lost.
+    if (state != State.FENCED
+        || follower.getLastEpoch() < fenceEpoch
+        || follower.getCompleteStep(firm) < fenceStep) {
       return false;
     }
     setState(State.BOUND);
@@ -171,6 +175,7 @@ final class FirmBinder {
       if (index == attemptIndex) {
         setState(State.FENCED);
         closePreviousBinding();
+        fenceEpoch = epoch;
         fenceStep = step;
       }
     }

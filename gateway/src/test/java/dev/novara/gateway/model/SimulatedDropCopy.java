@@ -36,7 +36,8 @@ public final class SimulatedDropCopy {
     CloseHelper.close(session);
     gateway = simulation.gateways[simulation.random.nextInt(simulation.gateways.length)];
     connection = new Connection(new Socket(), null);
-    String fields = "35=A 34=1 49=FIRM%d 56=NOVARA-COPY 98=0 108=120 141=Y 7007=%d".formatted(firm, resumeStep);
+    String fields =
+        "35=A 34=1 49=FIRM%d 56=NOVARA-COPY 98=0 108=120 141=Y 7007=%d".formatted(firm, resumeStep);
     try {
       session =
           new DropCopySession(

@@ -183,6 +183,43 @@ final class TakeoverTest {
   }
 
   @Test
+  void afterARestoreTheAnswerToAPendingRequestOfTheBackupHasPossResend() {
+    enterFirstOrder();
+    venue.forcedResultCode = 0;
+    simulation.exchange(firm, "35=F 11=b 41=a 54=2");
+    int backupStep = venue.getFinalStep();
+    venue.forcedResultCode = -1;
+    simulation.expectReports(firm, "150=4 11=b");
+
+    venue.restoreLog(backupStep);
+    simulation.runUntil(() -> !firm.isConnected());
+    simulation.logOn(firm, 1, " 141=Y");
+
+    simulation.expectReports(firm, "150=0 11=a 97=Y", "35=9 11=b 58=busy 97=Y");
+    simulation.exchange(firm, "35=F 11=b 41=a 54=2", "150=4 97=");
+  }
+
+  @Test
+  void aGatewayThatHasNotReadARestoreCommitsNothingFromItsCache() {
+    enterFirstOrder();
+    int backupStep = venue.getLastStep();
+    simulation.exchange(firm, ORDER + "11=b", "150=0");
+    simulation.exchange(firm, ORDER + "11=c", "150=0");
+    firm.disconnect();
+    simulation.runFor(10);
+    simulation.gateways[0].isFeedStalled = true;
+    venue.restoreLog(backupStep);
+
+    firm.connect(simulation.gateways[0], " 141=Y");
+    simulation.runFor(100);
+    simulation.gateways[0].isFeedStalled = false;
+    simulation.runUntil(() -> !firm.isConnected());
+
+    simulation.logOn(firm, 1, " 141=Y");
+    simulation.expectReports(firm, "150=0 11=a 97=Y");
+  }
+
+  @Test
   void stepsThatAreInNoArchiveNeedACacheOrTheOperatorsConsent() {
     enterFirstOrder();
     simulation.runFor(1000);
