@@ -1,8 +1,5 @@
 package dev.novara.book;
 
-import static dev.novara.book.Layout.NULL;
-import static dev.novara.protocol.OrderFlags.DAY;
-import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -15,7 +12,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
 /**
@@ -39,39 +35,19 @@ final class BookSnapshot {
   private static final int MAGIC = 0x4E56424B;
   private static final int BUFFER_BYTES = 1 << 14;
 
-  /** The buckets of this many orders are loaded in one round of cache misses. */
-  private static final int BATCH_ORDERS = 64;
-
   private final long base;
   private final VenueSettings settings;
   private final VenueControls controls;
-  private final OrderSearch search;
   private final OrderStore store;
-  private final OrderLinker linker;
-  private final PricePages pages;
-  private final PassiveLimits limits;
-  private final Prefetcher prefetcher;
-  private final ByteBuffer encodedOrders = ByteBuffer.allocate(BATCH_ORDERS * ENCODED_ORDER_BYTES);
-  private final long[] ids = new long[BATCH_ORDERS];
+  private final OrderLoader loader;
 
   BookSnapshot(
-      long base,
-      VenueSettings settings,
-      VenueControls controls,
-      OrderSearch search,
-      OrderStore store,
-      OrderLinker linker,
-      PricePages pages,
-      PassiveLimits limits) {
+      long base, VenueSettings settings, VenueControls controls, OrderStore store, OrderLoader loader) {
     this.base = base;
     this.settings = settings;
     this.controls = controls;
-    this.search = search;
     this.store = store;
-    this.linker = linker;
-    this.pages = pages;
-    this.limits = limits;
-    prefetcher = new Prefetcher(base);
+    this.loader = loader;
   }
 
   /** Writes what precedes the orders, and returns the firms for a {@link SnapshotEncoder}. */
@@ -101,13 +77,10 @@ final class BookSnapshot {
       if (version > 1) {
         ControlsSnapshot.read(controls, settings.laneCount(), version, input);
       }
-      for (int index = 0; index < orderCount; index += BATCH_ORDERS) {
-        readOrders(input, Math.min(BATCH_ORDERS, orderCount - index));
-        pages.reshapePages();
-      }
+      loader.readOrders(input, orderCount);
       long listedCount = 0;
       for (int firm : listFirms(controls)) {
-        listedCount += readFirm(input, firm);
+        listedCount += loader.readFirm(input, firm);
         if (version == 2 && FirmTable.getLastId(base, FirmTable.getRecord(firm)) == 0) {
           controls.assumeIdsWereReset(firm);
         }
@@ -157,75 +130,7 @@ final class BookSnapshot {
     return version;
   }
 
-  private void readOrders(DataInputStream input, int count) throws IOException {
-    input.readFully(encodedOrders.clear().array(), 0, count * ENCODED_ORDER_BYTES);
-    long prefetchBytes = 0;
-    for (int offset = 0; offset < count * ENCODED_ORDER_BYTES; offset += ENCODED_ORDER_BYTES) {
-      prefetchBytes =
-          listBucket(
-              encodedOrders.getChar(offset), encodedOrders.getLong(offset + 3), prefetchBytes);
-    }
-    prefetcher.runPrefetchPass(prefetchBytes);
-    for (int index = 0; index < count; index++) {
-      loadOrder(encodedOrders);
-    }
-  }
-
-  private long listBucket(int firm, long id, long prefetchBytes) {
-    long bucket = OrderTable.getHomeBucket(base, OrderTable.computeKey(base, firm, id));
-    return OrderTable.listBucket(base, bucket, prefetchBytes);
-  }
-
-  private void loadOrder(ByteBuffer input) {
-    int firm = input.getChar();
-    int flags = Byte.toUnsignedInt(input.get());
-    long id = input.getLong();
-    int price = input.getInt();
-    int quantity = input.getInt();
-    require(
-        controls.hasFirm(firm) && (flags & ~DAY) <= SELL && id > 0 && price > 0 && quantity > 0,
-        "an order has a field out of range");
-    long rank = PriceTrie.toRank(price, flags & SELL);
-    require(
-        !limits.mayCross(rank) || search.findBestOrder(~flags & SELL) == NULL,
-        "a bid crosses an ask");
-    long key = OrderTable.computeKey(base, firm, id);
-    int owner = Orders.packOwner(firm, flags & SELL, flags & DAY);
-    long order =
-        OrderTable.addOrder(base, OrderTable.getHomeBucket(base, key), key, quantity, owner);
-    store.addToCounts(order, 1);
-    linker.queueOrder(order, rank, quantity);
-    limits.extendBound(rank);
-  }
-
-  /**
-   * Builds the firm's list, and returns its length. Of two orders with the same id only one can be
-   * listed, so the caller's count detects duplicates.
-   */
-  private int readFirm(DataInputStream input, int firm) throws IOException {
-    long lastId = input.readLong();
-    require(lastId >= 0, "a firm's last id is negative");
-    FirmTable.setLastId(base, FirmTable.getRecord(firm), lastId);
-    int listedCount = 0;
-    long previousId = 0;
-    for (int count = BATCH_ORDERS; count == BATCH_ORDERS; listedCount += count) {
-      long prefetchBytes = 0;
-      for (count = 0; count < BATCH_ORDERS && (ids[count] = input.readLong()) != 0; count++) {
-        prefetchBytes = listBucket(firm, ids[count], prefetchBytes);
-      }
-      prefetcher.runPrefetchPass(prefetchBytes);
-      for (int index = 0; index < count; index++) {
-        long id = ids[index];
-        long order = OrderTable.findOrder(base, firm, OrderTable.computeKey(base, firm, id));
-        require(order != NULL && id > previousId && id <= lastId, "a firm lists an invalid id");
-        FirmTable.appendNode(base, Orders.getNode(base, order), FirmTable.getRecord(firm));
-        previousId = id;
-      }
-    }
-    return listedCount;
-  }
-
-  private static void require(boolean condition, String violation) {
+  static void require(boolean condition, String violation) {
     if (!condition) {
       throw new NovaraException("invalid book snapshot: " + violation);
     }

@@ -161,6 +161,7 @@ final class Layout {
 
   final long firstDynamicPage;
   final long pagesEnd;
+  final long firstNode;
   final long nodeOrigin;
   final long sizeBytes;
 
@@ -169,7 +170,7 @@ final class Layout {
     firstDynamicPage = BitUtil.align(tableEnd, PriceTrie.PAGE_BYTES);
     pagesEnd = firstDynamicPage + PricePages.getMaxPageCount(capacity) * PriceTrie.PAGE_BYTES;
     long headerBytes = pagesEnd / PriceTrie.PAGE_BYTES * PriceTrie.HEADER_BYTES;
-    long firstNode = BitUtil.align(pagesEnd + headerBytes, 64);
+    firstNode = BitUtil.align(pagesEnd + headerBytes, 64);
     nodeOrigin = firstNode - NURSERY / ORDER_BYTES * NODE_BYTES;
     sizeBytes = nodeOrigin + tableEnd / ORDER_BYTES * NODE_BYTES;
   }

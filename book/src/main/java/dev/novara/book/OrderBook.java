@@ -109,9 +109,10 @@ public final class OrderBook implements AutoCloseable {
     batch =
         new Batch(
             base, nursery, removals, store, linker, passiveLimits, rules, matcher, prefetcher);
-    snapshot =
-        new BookSnapshot(base, settings, controls, search, store, linker, pages, passiveLimits);
-    memory.clear(Layout.OPERATIONS, Layout.NURSERY);
+    var loader = new OrderLoader(base, controls, search, store, linker, pages, passiveLimits);
+    snapshot = new BookSnapshot(base, settings, controls, store, loader);
+    // This also touches every page, so that no step takes a page fault.
+    memory.clear(Layout.OPERATIONS, layout.sizeBytes);
     reset();
     resultRecord = records.getRecord(0);
   }
@@ -488,7 +489,9 @@ public final class OrderBook implements AutoCloseable {
   /** Empties the book and sets the last step to 0. */
   public void reset() {
     memory.clear(0, Layout.OPERATIONS);
-    memory.clear(Layout.NURSERY, layout.sizeBytes);
+    // Pages and nodes are written before they are read.
+    memory.clear(Layout.NURSERY, layout.firstDynamicPage);
+    memory.clear(layout.pagesEnd, layout.firstNode);
     BookMemory.putLong(base, Layout.NODE_ORIGIN, layout.nodeOrigin);
     FirmTable.initialize(base, settings.firmCount());
     OrderTable.initialize(base, settings.bookCapacity());
