@@ -1,6 +1,5 @@
 package dev.novara.book;
 
-
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
@@ -42,7 +41,11 @@ final class BookSnapshot {
   private final OrderLoader loader;
 
   BookSnapshot(
-      long base, VenueSettings settings, VenueControls controls, OrderStore store, OrderLoader loader) {
+      long base,
+      VenueSettings settings,
+      VenueControls controls,
+      OrderStore store,
+      OrderLoader loader) {
     this.base = base;
     this.settings = settings;
     this.controls = controls;

@@ -7,6 +7,8 @@ import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.NURSERY_BYTES;
 import static dev.novara.book.Layout.OLD_TOMBSTONES;
 import static dev.novara.book.Layout.ORDER_BYTES;
+import static dev.novara.book.Layout.PREFETCH_LIST;
+import static dev.novara.book.Layout.PREVIOUS;
 import static dev.novara.book.Layout.TABLE;
 import static dev.novara.book.Layout.TOMBSTONES;
 
@@ -14,7 +16,7 @@ import org.agrona.BitUtil;
 
 /**
  * Unlinks tombstones, promotes the nursery's oldest live orders into the table, and reshapes the
- * trie. It runs once for several short batches, which then share one round of cache misses and the
+ * trie. It runs once for several short batches, which then share two rounds of cache misses and the
  * mispredicted ends of its loops.
  */
 final class Maintenance {
@@ -23,8 +25,10 @@ final class Maintenance {
 
   private static final int MAX_INTERVAL_STEPS = 128;
 
-  /** The interval is shortened so that a run loads about this many lines, and takes about 1 us. */
-  private static final int LINES_PER_RUN = 40;
+  /**
+   * The interval is shortened so that {@link #processChunks} returns about this, after 1 to 2 us.
+   */
+  private static final int COST_PER_RUN = 40;
 
   /** A batch counts as at least this many steps, so that a light load has short pauses. */
   private static final int MIN_BATCH_STEPS = 24;
@@ -92,19 +96,20 @@ final class Maintenance {
     if (isDue || position < fullPosition + MIN_FREE_BYTES) {
       long idleEnd = Math.min(position + IDLE_SCAN_BYTES, fullPosition + IDLE_FREE_BYTES);
       long endPosition = Math.max(fullPosition + FREE_BYTES, stepCount == 0 ? idleEnd : 0);
-      int lineCount =
+      int cost =
           processChunks(
               mayMoveOrders
                   ? Math.max(position, BitUtil.align(endPosition, (long) Nursery.SCAN_BLOCK_BYTES))
                   : position);
-      intervalSteps =
-          Math.min(MAX_INTERVAL_STEPS, waitingStepCount * LINES_PER_RUN / (lineCount + 1));
+      intervalSteps = Math.min(MAX_INTERVAL_STEPS, waitingStepCount * COST_PER_RUN / (cost + 1));
       waitingStepCount = 0;
       minBatchSteps = MIN_BATCH_STEPS;
     }
   }
 
-  /** Returns the count of lines that it has prefetched. */
+  /**
+   * Returns a measure of its misses: 2 for each tombstone of the table, and 1 for each survivor.
+   */
   private int processChunks(long endPosition) {
     long base = this.base;
     long totalBytes = 0;
@@ -119,9 +124,10 @@ final class Maintenance {
       long oldBytes = runGenerationPass(base, tombstoneBytes);
       prefetcher.runPrefetchPass(OrderTable.runSurvivorListingPass(base, survivorBytes, oldBytes));
       totalBytes += oldBytes + survivorBytes / 2;
+      // Stores to these lines would fill the store buffer, and overlap fewer misses than loads do.
+      prefetcher.runPrefetchPass(runNeighborListingPass(base, oldBytes));
       runYoungUnlinkPass(base, tombstoneBytes - oldBytes);
       linker.promoteOrders(survivorBytes, scanEnd);
-      // Its stores miss the caches. As the last, they complete while the caller goes on.
       runOldUnlinkPass(base, oldBytes);
       item = chunkEndItem;
       position = scanEnd;
@@ -148,6 +154,16 @@ final class Maintenance {
       oldBytes += (TABLE - 1 - order) >>> 63 << 3;
     }
     return oldBytes;
+  }
+
+  /** Writes the neighbors of the table's tombstones to the prefetch list, and returns its size. */
+  private static long runNeighborListingPass(long base, long tombstoneBytes) {
+    for (long item = 0; item != tombstoneBytes; item += ITEM_BYTES) {
+      long node = Orders.getNode(base, RemovalLog.getOrder(getLong(base, item + OLD_TOMBSTONES)));
+      putLong(base, item * 2 + PREFETCH_LIST, getLong(base, node + PREVIOUS));
+      putLong(base, item * 2 + PREFETCH_LIST + 8, getLong(base, node + FIRM_LINKS));
+    }
+    return tombstoneBytes * 2;
   }
 
   private static void runYoungUnlinkPass(long base, long tombstoneBytes) {

@@ -124,7 +124,7 @@ final class OrderTable {
   }
 
   /** Appends a bucket and the nodes of its two likeliest records to the prefetch list. */
-  static long listBucket(long base, long bucket, long prefetchBytes) {
+  private static long listBucket(long base, long bucket, long prefetchBytes) {
     long node = Orders.getNode(base, bucket);
     putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
     putInt(base, prefetchBytes + PREFETCH_LIST + 4, node);
