@@ -4,9 +4,9 @@ import dev.novara.book.OrderBook;
 
 /**
  * The admission rule. A round takes {@code loadNanos} until its slots are loaded, and then {@code
- * stepNanos} for each step and for {@link #FIXED_STEP_COUNT} more until its commit. A taker counts
- * as {@code takerCost} further steps. The <i>window</i> is the age of the cutoff at a sweep for
- * which the open requests just fit.
+ * stepNanos} for each step and for {@link #fixedStepCount} more until its commit. A taker counts as
+ * {@code takerCost} further steps. The <i>window</i> is the age of the cutoff at a sweep for which
+ * the open requests just fit.
  *
  * <p>A <i>quiet round</i> follows one whose cutoff would shed a request of a quiet lane by time. It
  * sweeps only those lanes, and is so short that the round before it can leave their requests open.
@@ -18,8 +18,9 @@ final class RoundPlanner {
   /** The value of {@link #getOpenFraction} if every new request is open. */
   static final int FULL_FRACTION = 1 << LaneSweeper.FRACTION_BITS;
 
-  /** The fixed cost of a batch and its compare-and-set, in units of one step. */
-  private static final float FIXED_STEP_COUNT = 16;
+  // The range of fixedStepCount.
+  private static final float MIN_FIXED_STEP_COUNT = 4;
+  private static final float MAX_FIXED_STEP_COUNT = 16;
 
   private static final float MAX_TAKER_COST = 16;
 
@@ -81,7 +82,14 @@ final class RoundPlanner {
   private float requestsPerStep = 1;
 
   /** The mean cost of a round's batch and its compare-and-set, in units of one step. */
-  private float meanSize = FIXED_STEP_COUNT;
+  private float meanSize = 40;
+
+  /**
+   * The fixed cost of a batch and its compare-and-set, in units of one step. A short batch skips
+   * some passes, and its steps overlap fewer misses. With the value of long batches, a light load
+   * would underestimate {@link #stepNanos}, and the first rounds of a burst would lose.
+   */
+  private float fixedStepCount = MAX_FIXED_STEP_COUNT;
 
   /** How much earlier than the commit age a round plans to commit. Lost rounds raise it. */
   private float marginNanos;
@@ -174,7 +182,7 @@ final class RoundPlanner {
 
   /** Returns how many passive steps can be committed in time at a cutoff of {@code ageNanos}. */
   int getStepCapacity(long ageNanos) {
-    int count = (int) ((commitAgeNanos - marginNanos - ageNanos) * stepsPerNano - FIXED_STEP_COUNT);
+    int count = (int) ((commitAgeNanos - marginNanos - ageNanos) * stepsPerNano - fixedStepCount);
     if (isQuietRound) {
       // The fixed cost and the margin are those of long rounds.
       count = (int) ((commitAgeNanos - ageNanos) * stepsPerNano);
@@ -186,7 +194,7 @@ final class RoundPlanner {
 
   /** Returns the time from the arrival of a round's slots to its commit. */
   long predictApplyNanos(int stepCount) {
-    return (long) ((FIXED_STEP_COUNT + stepCount) * stepNanos);
+    return (long) ((fixedStepCount + stepCount) * stepNanos);
   }
 
   /**
@@ -220,7 +228,7 @@ final class RoundPlanner {
       long loadSampleNanos, long applySampleNanos, int stepCount, int takerCount, boolean isWon) {
     loadNanos = smoothCost(loadNanos, loadSampleNanos + 1f, 1f / 16);
     // The weight grows with the round, because only a large one can miss its deadline.
-    float size = stepCount + takerCost * takerCount + FIXED_STEP_COUNT;
+    float size = stepCount + takerCost * takerCount + fixedStepCount;
     updateTakerCost(Math.min(applySampleNanos * stepsPerNano - size, size), stepCount, takerCount);
     meanSize += (size - meanSize) / 32;
     stepNanos =
@@ -252,10 +260,11 @@ final class RoundPlanner {
 
   /** Adapts the window to the averages. */
   void updateWindow() {
+    updateFixedStepCount();
     requestsPerStep = 1 / (1 + takerCost * takerShare);
     float utilization = openCount * stepNanos / (requestsPerStep * openNanos);
     int reserveNanos = Math.max(minReserveNanos, (int) (MAX_RESERVE_NANOS * (1 - utilization)));
-    float spareNanos = commitAgeNanos - reserveNanos - loadNanos - FIXED_STEP_COUNT * stepNanos;
+    float spareNanos = commitAgeNanos - reserveNanos - loadNanos - fixedStepCount * stepNanos;
     float shortRoundNanos = loadNanos + predictApplyNanos(MIN_LOSSLESS_CAPACITY);
     float maxAgeNanos =
         isLossless
@@ -263,6 +272,14 @@ final class RoundPlanner {
             : spareNanos / (1 + utilization);
     windowNanos = Math.max(minWindowNanos, (long) maxAgeNanos);
     stepsPerNano = 1 / stepNanos;
+  }
+
+  /** Divides the cost of a mean round anew, and leaves its sum unchanged. */
+  private void updateFixedStepCount() {
+    float meanStepCount = meanSize - fixedStepCount;
+    fixedStepCount = Math.min(MIN_FIXED_STEP_COUNT + meanStepCount / 2, MAX_FIXED_STEP_COUNT);
+    stepNanos *= meanSize / (meanStepCount + fixedStepCount);
+    meanSize = meanStepCount + fixedStepCount;
   }
 
   /**
@@ -288,7 +305,7 @@ final class RoundPlanner {
 
   private int getLosslessCapacity() {
     float roundNanos = (commitAgeNanos - minReserveNanos - visibilityNanos - finishNanos) / 2;
-    int count = (int) ((roundNanos - loadNanos) * stepsPerNano - FIXED_STEP_COUNT);
+    int count = (int) ((roundNanos - loadNanos) * stepsPerNano - fixedStepCount);
     return Math.clamp(count, MIN_LOSSLESS_CAPACITY, OrderBook.MAX_STEPS_PER_ROUND);
   }
 

@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RoundPlannerTest {
   private static final long RESPONDED_NANOS = 1_000_000;
@@ -51,6 +52,22 @@ final class RoundPlannerTest {
 
     int expectedCount = planner.getStepCapacity(0) / 4;
     assertThat(planner.getListCapacity(0)).isCloseTo(expectedCount, withinPercentage(15));
+  }
+
+  /** The mean of a few steps says little about the cost of many, since most of it is fixed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void firstRoundOfABurstCommitsBeforeTheGuard(int usualStepCount) {
+    RoundTiming timing = RoundTiming.forBound(5000);
+    var planner = new RoundPlanner(timing);
+    for (int round = 0; round < 1000; round++) {
+      planner.recordCosts(500, 200 + 45L * usualStepCount, usualStepCount, 0, true);
+    }
+
+    int ageNanos = 2500;
+    long commitAgeNanos = ageNanos + 200 + 45L * planner.getStepCapacity(ageNanos);
+
+    assertThat(commitAgeNanos).isBetween(4000L, (long) timing.guardAgeNanos());
   }
 
   @Test
