@@ -44,3 +44,23 @@ The table says three things:
 1. The round thread is busy, and alone limits the goodput. It needs less to do; no other thread can take a part within 5 µs ([topologies](topologies.md)).
 2. Half of the median finality time is waiting for a block to fill and to be encoded. That is coordination, and smaller blocks shorten it.
 3. The tails of both bounds are the host's freezes and the shared disk.
+
+## Hard cases before the tuning
+
+These are whole runs of variants of the open, in turn with 0.5.0 on the same machine, with a new seed. The round and the book are those of `b5364f78`. Each figure is one run's goodput in M/s, and every history was right.
+
+| Traffic | `b5364f78` | 0.5.0 | Late responses; in 0.5.0 |
+|---|---|---|---|
+| 64 lanes and 4,096 firms | 9.9 | 5.4 | 6,585; 2,834 |
+| One firm on one lane, which offers 7-7.6M/s | 5.5 | 3.7 | 336; 384 |
+| 30% takers | 5.0 | 4.1 | 7,673; 3,177 |
+| Nearly all orders at the best prices | 6.5 | 5.5 | 6,116; 2,592 |
+| A price that moves by 20,000 ticks a second | 6.1 | 4.4 | 2,162; 4,096 |
+| 1,000 resting orders | 9.1 | 8.4 | 1,657; 4,028 |
+| `deep_book` | 3.9 | 3.9 | 4,813; 5,404 |
+| **1M orders, and targets of any age** (now `old_targets`) | **2.6 and 2.3** | 4.3 and 4.2 | 8,381 and 7,345; 10,635 and 12,544 |
+| **`unfillable_fok`**, at 5M/s | **1.3** | 2.2 | 8,430; 581 |
+| **`sweep`**, its two phases at 5M/s | **3.4 and 3.7** | 3.8 and 4.0 | 174 and 988; 559 and 3,231 |
+
+The generational book bets that most orders die young. Where they do not, each order is written twice, and the maintenance after the commit took a third of the round thread's samples. No shipped workload had shown that, and the
+rig had shown 1.5 times 0.5.0 for 10M orders, where the whole run gave 1.0.

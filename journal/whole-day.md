@@ -18,3 +18,10 @@ cannot damage its neighbor. The next group's header therefore lay beyond the win
 `ReadAheadTest` counted 568 reads for 400 groups. A skip of up to one write unit now counts as sequential.
 
 My first guess was that one thread cannot replay 7M steps/s with the history's digests. It can, in about half of a CPU: its stack showed a read in five of eight samples.
+
+## The first complete day
+
+With both fixes (`65234a74`), 14.0 billion requests in 1,400 s gave 9.8 billion steps, through 47 faults and 19 elections. The history and the backup were right. The goodput was 6.84M/s, with 30% BUSY.
+1.3M responses were late, and the slowest took 343 µs. Finality had a median of 2.5 ms, a 99th percentile of 15.5 ms and a maximum of 55 ms: 2.5% of the notices were late, while the one disk also served five prunes and the history check.
+
+The script still failed, because its memory check had no samples: it looked for processes named `replica`, and `bench` starts `bench-replica` when a run has faults. It was right not to pass without samples.
