@@ -62,7 +62,7 @@ public final class MemberCommand {
           config.keyDirectory(),
           move.getNewHost(),
           name,
-          member.role() == Role.REPLICA ? ", on an empty directory" : "");
+          describeStartCondition(member));
     }
   }
 
@@ -184,13 +184,22 @@ public final class MemberCommand {
             ? Members.listLaneResponders(config, member)
             : List.of(member);
     System.out.printf(
-        "%s is added. Copy %s to every host, and %s.key, members and public.keys of %s to %s. Then start %s there.%n",
+        "%s is added. Copy %s to every host, and %s.key, members and public.keys of %s to %s. Then start %s there%s.%n",
         member.getName(),
         control.getConfigFile(),
         member.getName(),
         config.keyDirectory(),
         Members.getHost(config, member),
-        String.join(" and ", processes.stream().map(Member::getName).toList()));
+        String.join(" and ", processes.stream().map(Member::getName).toList()),
+        describeStartCondition(member));
+  }
+
+  private static String describeStartCondition(Member member) {
+    return switch (member.role()) {
+      case REPLICA -> ", on an empty directory";
+      case GATEWAY -> ", with the firms' passwords and a certificate that names that host";
+      default -> "";
+    };
   }
 
   @Command(name = "list", description = "Prints the changes that this host's members file records.")

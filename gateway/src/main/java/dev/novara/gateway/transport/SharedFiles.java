@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -45,7 +46,7 @@ public record SharedFiles(SSLContext tlsContext, Passwords passwords) {
         }
       }
       String[] hosts =
-          config.gateways().stream().map(ClusterConfig.Gateway::host).toArray(String[]::new);
+          Stream.concat(Stream.of(own), config.gateways().stream()).map(ClusterConfig.Gateway::host).toArray(String[]::new);
       return new SharedFiles(TlsFiles.loadContext(directory, hosts), passwords);
     }
   }

@@ -56,7 +56,11 @@ public final class TlsFiles {
 
   private TlsFiles() {}
 
-  /** Loads the files. Without a certificate, it first creates a self-signed one for the hosts. */
+  /**
+   * Loads the files. Without a certificate, it first creates a self-signed one for all {@code
+   * hosts}. The first of those is the gateway's own, and only that one is added to an existing
+   * certificate: a firm that trusts the former certificate cannot connect afterwards.
+   */
   public static SSLContext loadContext(Path directory, String... hosts) throws IOException {
     Path certificateFile = directory.resolve("tls.crt");
     Path keyFile = directory.resolve("tls.key");
@@ -85,10 +89,8 @@ public final class TlsFiles {
         throw new NovaraException(
             keyFile + " is not the key of the first certificate in " + certificateFile);
       }
-      for (String host : hosts) {
-        if (chain.length == 1 && chain[0] instanceof X509Certificate certificate) {
-          chain[0] = addHost(certificateFile, certificate, key, host);
-        }
+      if (hosts.length > 0 && chain.length == 1 && chain[0] instanceof X509Certificate certificate) {
+        chain[0] = addHost(certificateFile, certificate, key, hosts[0]);
       }
       keyStore.setKeyEntry("gateway", key, new char[0], chain);
       var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());

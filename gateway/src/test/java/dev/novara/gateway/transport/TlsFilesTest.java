@@ -57,6 +57,17 @@ final class TlsFilesTest {
     assertThat(readCertificate(directory)).isEqualTo(second);
   }
 
+  @Test
+  void theHostOfAnAddedGatewayDoesNotChangeTheCertificate(@TempDir Path directory) throws Exception {
+    TlsFiles.loadContext(directory, "gw0.example", "gw1.example");
+    X509Certificate first = readCertificate(directory);
+    assertThat(first.getSubjectAlternativeNames()).hasSize(2);
+
+    TlsFiles.loadContext(directory, "gw0.example", "gw1.example", "gw2.example");
+
+    assertThat(readCertificate(directory)).isEqualTo(first);
+  }
+
   private static X509Certificate readCertificate(Path directory) throws Exception {
     try (var input = Files.newInputStream(directory.resolve("tls.crt"))) {
       return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
