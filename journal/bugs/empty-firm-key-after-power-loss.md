@@ -10,4 +10,4 @@
 
 **Cost.** Two flushes for each firm in `format`.
 
-**Test.** `IsolationCommandsTest.emptyKeyFileIsWrittenAgainAndBlocksNoRevocation` fails on the code before the fix. No test of the project cuts the power of a key directory. The reproduction passes on 696ae86.
+**Test.** `KeyCommandsTest.emptyKeyFileIsWrittenAgainAndBlocksNoRevocation` fails on the code before the fix. No test of the project cuts the power of a key directory. The reproduction passes on 696ae86.

@@ -7,4 +7,4 @@
 - **Fix:** In a restored venue, a new firm without a key file gets a key step from the clock. That is recorded in `public.keys` first, so a repeat completes it. The command logs any revocation that
   only its key directory knows, and always leaves the current key.
 - **Cost:** One more step for such a firm.
-- **Test:** `RestoredKeysTest.firmThatIsAddedAgainGetsNoKeyOfTheLostHistory` and `IsolationCommandsTest.addedFirmGetsAKeyThatCanBeReplacedAndRevoked`, on real processes. Both failed before the fix.
+- **Test:** `RestoredKeysTest.firmThatIsAddedAgainGetsNoKeyOfTheLostHistory` and `KeyCommandsTest.addedFirmGetsAKeyThatCanBeReplacedAndRevoked`, on real processes. Both failed before the fix.

@@ -6,4 +6,4 @@
 - **Fix:** `lane grant` and `lane revoke` hold `.laneN.lock` in the key directory, with mode 0600, from their checks to their end. `firm add` holds it shared, so several still run at once.
 - **Cost:** A command waits up to 10 s for another of the same lane, and then fails and can be repeated.
 - **What remains:** The lock covers running commands of one host. [A `firm add` on another host](firm-add-on-host-without-grant.md) has its own check. A step that becomes final after its command has ended has [its own fix](late-firm-add-passes-lane-grant.md).
-- **Test:** `IsolationCommandsTest.paused*`. Both fail without the lock. The symptom is gone on real processes.
+- **Test:** `LaneGrantCommandsTest.paused*`. Both fail without the lock. The symptom is gone on real processes.

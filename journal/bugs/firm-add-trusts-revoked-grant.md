@@ -4,4 +4,4 @@
 - **Symptom:** A replaced host's keys had both a lane's grant and its revocation. `firm add` of a firm that the grant named gave it to the lane's new user on another host.
 - **Cause:** The command ignored the revocation, and so skipped the check of the other hosts.
 - **Fix:** It refuses while both records exist, at no cost.
-- **Test:** `IsolationCommandsTest.laneRevokeRemovesAccessThatAnotherHostsFilesRecordAsRevoked`, which failed before the fix.
+- **Test:** `LaneRevokeCommandsTest.laneRevokeRemovesAccessThatAnotherHostsFilesRecordAsRevoked`, which failed before the fix.

@@ -8,4 +8,4 @@
 - **Failed attempt:** The first fix left the key readable if the name was unknown, and missed `key replace`. Another independent model tester showed both.
 - **Cost:** One lookup of a user for each grant at a start. A start while a directory service is down closes its users' lanes [until it returns](name-service-outage-closes-lanes.md).
 - **Test:** `LaneFileReplacementTest.grantIsNotRestoredForAnIdThatItsUserNoLongerHas` and `startClosesTheLaneOfAnUnknownUserAndRestoresTheKeyOfAKnownOne` failed before their fixes.
-  `IsolationCommandsTest.keyReplaceOpensNothingToAnIdThatTheGrantsUserNoLongerHas` fails with its fix removed.
+  `KeyCommandsTest.keyReplaceOpensNothingToAnIdThatTheGrantsUserNoLongerHas` fails with its fix removed.

@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** `IsolationCommandsTest.oldKeyDirectoryReplacesAKeyThatAHostWithAFastClockIssued` fails on the code before the fix. The reproduction passes on 696ae86.
+**Test.** `KeyCommandsTest.oldKeyDirectoryReplacesAKeyThatAHostWithAFastClockIssued` fails on the code before the fix. The reproduction passes on 696ae86.

@@ -5,4 +5,4 @@
 - **Cause:** The command deleted the grant's file before it revoked the key.
 - **Fix:** It renames the file to `laneN.ended-grant`, which opens nothing, and deletes that once the key is replaced. A repeat continues from there, and `lane grant` refuses meanwhile.
   So does `firm add`, which the first fix missed, as another independent model tester showed. So does [a gateway](gateway-starts-on-incomplete-revoke.md).
-- **Test:** `IsolationCommandsTest.laneRevokeThatDidNotReplaceTheKeyBlocksAGrantUntilItIsRepeated`. It fails if the file is deleted first, and also without the check in `firm add`.
+- **Test:** `LaneRevokeCommandsTest.laneRevokeThatDidNotReplaceTheKeyBlocksAGrantUntilItIsRepeated`. It fails if the file is deleted first, and also without the check in `firm add`.

@@ -11,4 +11,4 @@ because a later grant may have been lost.
 
 **Cost.** One more revocation in the first `lane grant` after a `lane revoke`.
 
-**Test.** `IsolationCommandsTest.laneRevokeAndGrantLeaveTheCurrentKeyOnEveryHost`, extended with the fix. The reproduction passes with the fix.
+**Test.** `LaneRevokeCommandsTest.laneRevokeAndGrantLeaveTheCurrentKeyOnEveryHost`, extended with the fix. The reproduction passes with the fix.

@@ -11,4 +11,4 @@ Without that bit, it also spared a key that `key replace` had given to the same 
 
 **Cost.** None.
 
-**Test.** `IsolationCommandsTest.laneRevokeAndGrantLeaveTheCurrentKeyOnEveryHost` fails on the code before the fix. The reproduction passes on 696ae86.
+**Test.** `LaneRevokeCommandsTest.laneRevokeAndGrantLeaveTheCurrentKeyOnEveryHost` fails on the code before the fix. The reproduction passes on 696ae86.

@@ -14,4 +14,4 @@
 - **No fix from today's records:** In that test and in the open one, the last command sees the same steps and the same key directory. It must revoke the key in one, and spare it in the other.
   A fix needs every grant in the log, or a key for each host. Both change formats, and neither was built.
 - **Meanwhile:** The command says that another host issued the key, and that `lane grant` must be repeated there. No key stays valid that should not.
-- **Test:** `IsolationCommandsTest.laneRevokeSparesTheKeyOfAnotherHostsNewUser` is expected to fail.
+- **Test:** `LaneRevokeCommandsTest.laneRevokeSparesTheKeyOfAnotherHostsNewUser` is expected to fail.

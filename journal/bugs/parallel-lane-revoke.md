@@ -16,4 +16,4 @@ The newest snapshot's step was rejected, because it changes while the venue runs
 [the replicas that answer](lane-revoke-waits-for-stopped-replica.md). The hosts still differ if that oldest step is deleted, or its only replica stops, between their commands. Both then revoke every old key, and `lane grant` writes the current one.
 `RestoredKeysTest.laneRevokeOnTwoHostsAtOnceWritesOneKeyWithoutTheArchives` was an expected failure before.
 
-**Test.** `IsolationCommandsTest.laneRevokeOnTwoHostsAtOnceLeavesBothTheCurrentKey`, written with the fix, starts both at once but cannot force their order. It failed in the one run with each host's time as the key step. `RestoredKeysTest.laneRevokeOnTwoHostsAtOnceWritesOneKey` forces it after a restore, and failed before that part of the fix. The reproduction passes with the fix.
+**Test.** `LaneRevokeCommandsTest.laneRevokeOnTwoHostsAtOnceLeavesBothTheCurrentKey`, written with the fix, starts both at once but cannot force their order. It failed in the one run with each host's time as the key step. `RestoredKeysTest.laneRevokeOnTwoHostsAtOnceWritesOneKey` forces it after a restore, and failed before that part of the fix. The reproduction passes with the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The key was replaced after the wait for the sequencers, because a repetition would otherwise replace it twice, and so revoke the other hosts' copy.
 - **Fix:** The key comes first again, and `laneN.ended-grant` records that it is replaced. The key step cannot show that: the user can have read a key that another host's `lane revoke` issued.
 - **Cost:** One more durable write.
-- **Test:** `IsolationCommandsTest.laneRevokeThatAPausedStandbyDelaysReplacesTheKeyAtOnceAndOnlyOnce`, on real processes, seen to fail before the fix.
+- **Test:** `LaneRevokeCommandsTest.laneRevokeThatAPausedStandbyDelaysReplacesTheKeyAtOnceAndOnlyOnce`, on real processes, seen to fail before the fix.

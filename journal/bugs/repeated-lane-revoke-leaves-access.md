@@ -5,4 +5,4 @@
 - **Cause:** The command ends the grant, and then closes any directory that a start has created meanwhile. If it was killed between the two, its repetition only replaced the key.
 - **Fix:** Until the key is replaced, each repetition removes the access and replaces the files again.
 - **Cost:** A client of the venue's own user that attached between the two commands must attach again.
-- **Test:** `IsolationCommandsTest.repeatedLaneRevokeRemovesAccessThatOutlivedTheGrant`, which failed before the fix.
+- **Test:** `LaneRevokeCommandsTest.repeatedLaneRevokeRemovesAccessThatOutlivedTheGrant`, which failed before the fix.

@@ -11,4 +11,4 @@ the new files. The guard's monitor opens them too. The command waits until no se
 
 **Cost.** One `stat` for each lane every 100 ms on an unpinned thread. The process keeps its read-only mappings of the control and finality files, and so sees step numbers.
 
-**Test.** `IsolationCommandsTest.attachedProcessOfARevokedLaneSendsAndReadsNothing` fails on the code before the fix. `PollReporterTest.clientOfARevokedLaneKeepsNoFirmConnected` covers the monitor. There is no script.
+**Test.** `LaneRevokeCommandsTest.attachedProcessOfARevokedLaneSendsAndReadsNothing` fails on the code before the fix. `PollReporterTest.clientOfARevokedLaneKeepsNoFirmConnected` covers the monitor. There is no script.

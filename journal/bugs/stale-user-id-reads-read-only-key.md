@@ -9,4 +9,4 @@
 - **Rejected:** To refuse the start. The other hosts' replicas would still serve that key.
 - **Cost:** The lane's user on the other hosts loses its feed until `lane grant` is repeated there.
 - **What remains:** From the copy of the directory until a sequencer of that host has started and the cluster serves, nothing of the venue runs that could close the key.
-- **Test:** `ServiceUnitsTest` and `IsolationCommandsTest.keyThatAnotherUserCanReadInAReadOnlyDirectoryIsRevoked`, which mounts the directory for a real sequencer. Each fails with its fix removed. The units were not run under systemd.
+- **Test:** `ServiceUnitsTest` and `KeyCommandsTest.keyThatAnotherUserCanReadInAReadOnlyDirectoryIsRevoked`, which mounts the directory for a real sequencer. Each fails with its fix removed. The units were not run under systemd.

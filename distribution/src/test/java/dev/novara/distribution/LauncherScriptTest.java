@@ -122,15 +122,7 @@ class LauncherScriptTest {
 
   @Test
   void aDamagedCacheIsRebuiltBeforeTheSequencerUsesIt() throws IOException {
-    Files.delete(installationDirectory.resolve("pom.xml"));
-    for (String name :
-        List.of(
-            "lib/a.jar",
-            "conf/jvm/common.options",
-            "conf/jvm/sequencer.options",
-            "../jdk/lib/modules")) {
-      writeFile(installationDirectory.resolve(name), "");
-    }
+    createUnpackedInstallation("a.jar");
     writeFile(
         directory.resolve("jdk/bin/java"),
         """
@@ -154,17 +146,7 @@ class LauncherScriptTest {
 
   @Test
   void theCacheIsTrainedAndUsedWithOneSortedClassPath() throws IOException {
-    Files.delete(installationDirectory.resolve("pom.xml"));
-    for (String name :
-        List.of(
-            "lib/b.jar",
-            "lib/a.jar",
-            "lib/C.jar",
-            "conf/jvm/common.options",
-            "conf/jvm/sequencer.options",
-            "../jdk/lib/modules")) {
-      writeFile(installationDirectory.resolve(name), "");
-    }
+    createUnpackedInstallation("b.jar", "a.jar", "C.jar");
     writeFile(
         directory.resolve("jdk/bin/java"),
         """
@@ -203,6 +185,16 @@ class LauncherScriptTest {
         Files.readString(script).replace("minimum_jdk_version=25", "minimum_jdk_version=999"));
 
     runScript("demo").assertUserError("no JDK 999", "https://adoptium.net", "JAVA_HOME");
+  }
+
+  private void createUnpackedInstallation(String... jarNames) throws IOException {
+    Files.delete(installationDirectory.resolve("pom.xml"));
+    for (String name : jarNames) {
+      writeFile(installationDirectory.resolve("lib").resolve(name), "");
+    }
+    for (String name : List.of("conf/jvm/common.options", "conf/jvm/sequencer.options", "../jdk/lib/modules")) {
+      writeFile(installationDirectory.resolve(name), "");
+    }
   }
 
   private CommandResult runScript(String... arguments) {
