@@ -332,14 +332,21 @@ final class KeyIssuer {
     return KeyDirectory.open(config.keyDirectory()).findLastKeyStep(holder);
   }
 
+  /** Waits up to the command's timeout for the first replica that has applied {@code step}. */
   private List<Long> queryKeyStepsAfter(long step) {
-    try (FeedQueries queries = access.withTimeout(CHECK_TIMEOUT).openQueries()) {
-      return queries.getKeySteps(holder, step);
-    } catch (NovaraException exception) {
-      throw new NovaraException(
-          "step %d revokes the key of %s, but no replica has confirmed that; repeat the command: %s"
-              .formatted(step, holder.getName(), exception.getMessage()),
-          exception);
+    long deadlineNanos = System.nanoTime() + control.getTimeout().toNanos();
+    while (true) {
+      try (FeedQueries queries = access.withTimeout(CHECK_TIMEOUT).openQueries()) {
+        return queries.getKeySteps(holder, step);
+      } catch (NovaraException exception) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new NovaraException(
+              "step %d revokes the key of %s, but no replica has confirmed that; repeat the command: %s"
+                  .formatted(step, holder.getName(), exception.getMessage()),
+              exception);
+        }
+      }
+      LockSupport.parkNanos(POLL_NANOS);
     }
   }
 

@@ -34,8 +34,6 @@ import picocli.CommandLine.Option;
     name = "lane",
     description = "Gives a lane to a user of this sequencer host, or takes it back.")
 public final class LaneCommand {
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
-
   /** The options of each subcommand. */
   static final class LaneOptions {
     @Mixin private ControlOptions control = new ControlOptions();
@@ -87,10 +85,10 @@ public final class LaneCommand {
       openGrants(config).checkNoOtherUser(grant);
       var issuer = new KeyIssuer(options.control, Principal.ofLane(grant.lane()));
       checkFirmNumbers(config, grant);
-      checkNoOtherFirms(config, grant, issuer.submitNeutralStep());
+      checkNoOtherFirms(config, grant, issuer.submitNeutralStep(), options.control.getTimeout());
       new LoggedGrant(options.control, config, grant.lane()).addLocalHost(grant);
       // From that step on the log refuses other firms, but one can have been added just before it.
-      checkNoOtherFirms(config, grant, 0);
+      checkNoOtherFirms(config, grant, 0, options.control.getTimeout());
       issuer.prepareGrantedKey();
       openGrants(config).addGrant(grant);
     }
@@ -213,9 +211,9 @@ public final class LaneCommand {
   }
 
   /** Checks the firms that exist after {@code barrierStep} and the last final step. */
-  private static void checkNoOtherFirms(ClusterConfig config, LaneGrant grant, long barrierStep) {
+  private static void checkNoOtherFirms(ClusterConfig config, LaneGrant grant, long barrierStep, Duration timeout) {
     try (FeedQueries queries =
-        FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT).openQueries()) {
+        FeedAccess.load(config, Principal.OPERATOR, timeout).openQueries()) {
       List<Integer> otherFirms =
           queries.getFirms(barrierStep).stream()
               .filter(firm -> config.venue().getLane(firm) == grant.lane())

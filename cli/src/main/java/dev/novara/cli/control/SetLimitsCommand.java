@@ -6,7 +6,6 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.net.Principal;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -20,8 +19,6 @@ import picocli.CommandLine.Option;
       "A value is an integer or `none`. Resting orders stay."
     })
 public final class SetLimitsCommand implements Runnable {
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
-
   @Mixin private ControlOptions options = new ControlOptions();
   @Mixin private LimitOptions limits = new LimitOptions();
 
@@ -71,7 +68,7 @@ public final class SetLimitsCommand implements Runnable {
   private void checkPriceRange(Map<VenueLimit, Long> values) {
     Map<VenueLimit, Long> newLimits = new EnumMap<>(VenueLimit.class);
     try (FeedQueries queries =
-        FeedAccess.load(options.readConfig(), Principal.OPERATOR, QUERY_TIMEOUT).openQueries()) {
+        FeedAccess.load(options.readConfig(), Principal.OPERATOR, options.getTimeout()).openQueries()) {
       newLimits.putAll(queries.getControlState(0).limits());
     }
     newLimits.putAll(values);
