@@ -22,8 +22,10 @@ ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 REPORT_DIRECTORY = ROOT_DIRECTORY / "target" / "test-reports"
 DURATIONS_FILE = ROOT_DIRECTORY / ".ci" / "test-durations"
 SLOW_MODULES = {"cli", "gateway", "bench", "simulator", "distribution"}
-# This module starts a spinning cluster, which needs the CPUs for itself.
-EXCLUSIVE_MODULE = "distribution"
+# This class starts a spinning cluster, which needs the CPUs for itself.
+EXCLUSIVE_CLASS = "dev.novara.distribution.ArchiveTest"
+# A cluster test starts about ten JVMs, which mostly sleep. With fewer CPUs each, the workers only wait for one.
+CPUS_PER_WORKER = 3
 SHARD_SECONDS = 100
 JVM_TIMEOUT_SECONDS = 1800
 
@@ -125,11 +127,10 @@ def main() -> int:
     if not shards:
         parser.error(f"no module or test class matches {arguments.patterns}")
     shutil.rmtree(REPORT_DIRECTORY, ignore_errors=True)
-    # A cluster test starts about ten JVMs, so more workers only wait for the CPUs.
-    worker_count = int(os.environ.get("NOVARA_TEST_JOBS", max(1, len(os.sched_getaffinity(0)) // 4)))
+    worker_count = int(os.environ.get("NOVARA_TEST_JOBS", max(1, len(os.sched_getaffinity(0)) // CPUS_PER_WORKER)))
     with ThreadPoolExecutor(worker_count) as pool:
-        results = list(pool.map(run_shard, [shard for shard in shards if shard.module.name != EXCLUSIVE_MODULE]))
-    results += [run_shard(shard) for shard in shards if shard.module.name == EXCLUSIVE_MODULE]
+        results = list(pool.map(run_shard, [shard for shard in shards if shard.class_name != EXCLUSIVE_CLASS]))
+    results += [run_shard(shard) for shard in shards if shard.class_name == EXCLUSIVE_CLASS]
     counts = sum(results, Counter())
     summary = f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped"
     (REPORT_DIRECTORY / "summary").write_text(summary + "\n")
