@@ -30,4 +30,21 @@ with the count of responses that it stands for. Other rounds pay one addition an
 | The gateway paused | `NovaraNoGateway` | 15 s |
 | The leader killed | `NovaraNoStandby` | 66 s |
 
-That Prometheus accepted every query of the dashboard. The dashboard was not opened in Grafana, and the loss of a whole host ran only in `promtool`.
+That Prometheus accepted every query of the dashboard. The dashboard was not opened in Grafana.
+
+It then watched an idle, sleeping cluster of `b5364f78` in nine network namespaces: two sequencer hosts, five replica hosts and two gateway hosts, each with its own exporter. A lost host had its link set down.
+Each fault ran once, with an election timeout of 2 s, on overloaded CPUs.
+
+| Fault | Critical alerts | After |
+|---|---|---|
+| None, and within seconds of each repair | None | |
+| The leader's host lost | `NovaraNoStandby` | 69 s |
+| Then the other sequencer host too | `NovaraNoLeader` | 15 s |
+| Two replica hosts lost | `NovaraNoSpareReplica` | 40 s |
+| Then a third | `NovaraNoQuorum` | 16 s |
+| One gateway host lost | None; the warning `NovaraExporterDown` | 40 s |
+| Then the other too | `NovaraLeaderWithoutGateway`, `NovaraNoGateway` | 17 s, 22 s |
+| The gateways without a route to the replicas | `NovaraGatewayWithoutFeed` | 40 s |
+| The gateways without a route to the sequencers | `NovaraLeaderWithoutGateway` | 15 s |
+
+`NovaraStalled`, `NovaraDiskFull`, `NovaraLaneDetached` and `NovaraGatewayBlocked` have not fired on a real Prometheus.

@@ -80,7 +80,21 @@ The runbooks were followed once on 11 network namespaces, each with its own key 
 A spinning cluster on one host, with the default election timeout of 50 ms, was tried once under `bench` at 500,000 requests/s. `rotate-key` of a replica took 5.2 s, that of the leader 4.5 s, and `replace` of a replica 3.3 s.
 All 9,744,076 applied requests became final, the latest after 23 ms. The only election was the leader's handover.
 
-Gateways were changed only in `GatewayMembersTest`, on one host.
+### Gateways
+
+Their runbooks were followed later, on `b5364f78`, with one namespace for each host and a `RemoteClient` that sent about 190 orders a second.
+
+| Step | Result |
+|---|---|
+| Gateway 1's link cut, `member replace` with a new host, and the files that the command named | **The gateway refused to start.** The command and the runbook had omitted the passwords and the certificate. |
+| The same with those files, and a restart of gateway 0 with the new cluster file | **The client could trade at no gateway,** although `status` said HEALTHY. Gateway 0 had issued its certificate again to add the new host, and the client trusted only the former one. |
+| A certificate of its own for the new host, without that restart | Healthy. When the old gateway's link returned, it stopped. |
+| `member add gateway` in the same way, and `member remove` | Healthy. OpenSSL verified all three gateways against one file with the three certificates. Of the 53,056 orders through the addition, none was revoked. The removal ran without load. |
+
+A gateway now adds only its own host to a generated certificate, and the runbook gives a new host a certificate of its own.
+A generated authority that signs for each host would spare the firms that step. It was rejected, because each gateway would hold a key that can certify any name to the firms, and existing certificates cannot become authorities.
+
+Firms do not learn a new address from the cluster. The binary protocol could take a new message for it, but FIX could not, and the firm needs the new certificate anyway.
 
 ## Limits
 

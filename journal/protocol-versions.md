@@ -35,3 +35,6 @@ The active sequencer hands over once the target's own report shows the new pin. 
 
 `RollingUpgradeTest` compiles a second build with one more version. Under load it restarts all replicas and sequencers, takes one replica back, sees `upgrade finish` refuse, and finishes.
 An old build then stops on the logged step, and on a snapshot. No result is revoked. That build changes no format, so `MessageTest` checks separately that appended fields are skipped. `LeaderPlacementTest` and `HandoverCommandTest` cover the pin.
+
+The runbook was also followed once in nine network namespaces with two gateways, on `b5364f78` and a copy with one more version, while a `RemoteClient` traded. It restarted all eleven servers, and took one replica back and forward again.
+`upgrade finish` refused twice and named the outdated servers, and then succeeded. All 42,164 applied orders became final, and one request got BUSY.

@@ -31,3 +31,17 @@ parts, and a test that calls `System.exit(0)`. It reported the three failures an
 
 With a dozen sleeping clusters on 12 CPUs, 45% of the CPU time went to threads that poll every 100 µs, and 23% to the JIT compilers. Stopping at
 the first compiler cut one class from 109 to 75 CPU seconds. I did not adopt that, because the tests would then never run the optimized code.
+
+## From 792 s
+
+New tests brought CI back to 792 s. These changes were made on a host whose load made a timing of the whole suite meaningless, so **their gain is an estimate.**
+
+| Change | Expected gain |
+|---|---|
+| One worker for three CPUs instead of four, so ten instead of eight on 32 CPUs | Up to a fifth of the pool's time |
+| The short audit runs beside the linted build | The shorter of the two, about a minute |
+| Only `ArchiveTest` runs alone, instead of its whole module | A few seconds |
+| The slow classes of the gateways and the simulator start early | A shorter tail |
+
+Not adopted: the audit in the pool, because it would then share its CPUs with the simulator's threads. The first compiler alone for the tests' commands cut one `novara controls` from 2.4 to 1.6 CPU seconds, in one run,
+but on 32 CPUs the second compiler runs on CPUs that are idle.

@@ -192,7 +192,8 @@ class LauncherScriptTest {
     for (String name : jarNames) {
       writeFile(installationDirectory.resolve("lib").resolve(name), "");
     }
-    for (String name : List.of("conf/jvm/common.options", "conf/jvm/sequencer.options", "../jdk/lib/modules")) {
+    for (String name :
+        List.of("conf/jvm/common.options", "conf/jvm/sequencer.options", "../jdk/lib/modules")) {
       writeFile(installationDirectory.resolve(name), "");
     }
   }

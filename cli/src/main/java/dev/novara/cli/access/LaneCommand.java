@@ -211,9 +211,9 @@ public final class LaneCommand {
   }
 
   /** Checks the firms that exist after {@code barrierStep} and the last final step. */
-  private static void checkNoOtherFirms(ClusterConfig config, LaneGrant grant, long barrierStep, Duration timeout) {
-    try (FeedQueries queries =
-        FeedAccess.load(config, Principal.OPERATOR, timeout).openQueries()) {
+  private static void checkNoOtherFirms(
+      ClusterConfig config, LaneGrant grant, long barrierStep, Duration timeout) {
+    try (FeedQueries queries = FeedAccess.load(config, Principal.OPERATOR, timeout).openQueries()) {
       List<Integer> otherFirms =
           queries.getFirms(barrierStep).stream()
               .filter(firm -> config.venue().getLane(firm) == grant.lane())

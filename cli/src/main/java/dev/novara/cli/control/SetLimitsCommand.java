@@ -68,7 +68,8 @@ public final class SetLimitsCommand implements Runnable {
   private void checkPriceRange(Map<VenueLimit, Long> values) {
     Map<VenueLimit, Long> newLimits = new EnumMap<>(VenueLimit.class);
     try (FeedQueries queries =
-        FeedAccess.load(options.readConfig(), Principal.OPERATOR, options.getTimeout()).openQueries()) {
+        FeedAccess.load(options.readConfig(), Principal.OPERATOR, options.getTimeout())
+            .openQueries()) {
       newLimits.putAll(queries.getControlState(0).limits());
     }
     newLimits.putAll(values);

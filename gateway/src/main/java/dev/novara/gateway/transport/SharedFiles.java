@@ -46,7 +46,9 @@ public record SharedFiles(SSLContext tlsContext, Passwords passwords) {
         }
       }
       String[] hosts =
-          Stream.concat(Stream.of(own), config.gateways().stream()).map(ClusterConfig.Gateway::host).toArray(String[]::new);
+          Stream.concat(Stream.of(own), config.gateways().stream())
+              .map(ClusterConfig.Gateway::host)
+              .toArray(String[]::new);
       return new SharedFiles(TlsFiles.loadContext(directory, hosts), passwords);
     }
   }

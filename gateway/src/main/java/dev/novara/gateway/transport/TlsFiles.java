@@ -89,7 +89,9 @@ public final class TlsFiles {
         throw new NovaraException(
             keyFile + " is not the key of the first certificate in " + certificateFile);
       }
-      if (hosts.length > 0 && chain.length == 1 && chain[0] instanceof X509Certificate certificate) {
+      if (hosts.length > 0
+          && chain.length == 1
+          && chain[0] instanceof X509Certificate certificate) {
         chain[0] = addHost(certificateFile, certificate, key, hosts[0]);
       }
       keyStore.setKeyEntry("gateway", key, new char[0], chain);

@@ -58,7 +58,8 @@ final class TlsFilesTest {
   }
 
   @Test
-  void theHostOfAnAddedGatewayDoesNotChangeTheCertificate(@TempDir Path directory) throws Exception {
+  void theHostOfAnAddedGatewayDoesNotChangeTheCertificate(@TempDir Path directory)
+      throws Exception {
     TlsFiles.loadContext(directory, "gw0.example", "gw1.example");
     X509Certificate first = readCertificate(directory);
     assertThat(first.getSubjectAlternativeNames()).hasSize(2);
