@@ -31,6 +31,13 @@ final class FreezeForecast {
   /** Another guard can overwrite an interval, so each compares it with its own this often. */
   private static final int CHECK_INTERVAL_NANOS = 50_000;
 
+  /**
+   * Guard 0 evaluates a stall this long after its end, and each further guard as much later. That
+   * takes up to 3 us of cache misses, and at the end of a freeze all guards are about to be due.
+   */
+  private static final int EVALUATION_DELAY_NANOS = 10_000;
+
+  private static final int MAX_PENDING_COUNT = 4;
   private static final int MIN_PERIOD_NANOS = 900_000;
   private static final int MAX_CLOSED_NANOS = 100_000;
   private static final int HISTORY_LENGTH = 64;
@@ -43,6 +50,10 @@ final class FreezeForecast {
 
   private final ControlBlock control;
   private final int leadNanos;
+  private final int delayNanos;
+
+  /** Start times of the stalls that are not evaluated yet, oldest first. */
+  private final long[] pendingStarts = new long[MAX_PENDING_COUNT];
 
   /** Start times of the stalls that no series predicted, newest first. */
   private final long[] history = new long[HISTORY_LENGTH];
@@ -50,13 +61,16 @@ final class FreezeForecast {
   private final long[] nextStarts = new long[MAX_SERIES_COUNT];
   private final long[] periods = new long[MAX_SERIES_COUNT];
   private final int[] scores = new int[MAX_SERIES_COUNT];
+  private int pendingCount;
   private int historyCount;
   private int seriesCount;
   private long previousNanos = Long.MAX_VALUE;
   private long nextCheckNanos = Long.MAX_VALUE;
 
-  FreezeForecast(ControlBlock control) {
+  /** {@code slot} is the guard's index on its host. */
+  FreezeForecast(ControlBlock control, int slot) {
     this.control = control;
+    delayNanos = (slot + 1) * EVALUATION_DELAY_NANOS;
     leadNanos = Math.min(control.getSettings().boundNanos() + MARGIN_NANOS, MAX_CLOSED_NANOS);
   }
 
@@ -64,14 +78,24 @@ final class FreezeForecast {
   void recordClockRead(long nowNanos) {
     long stallStartNanos = previousNanos;
     previousNanos = nowNanos;
-    if (nowNanos - stallStartNanos > MIN_STALL_NANOS) {
-      if (!confirmSeries(stallStartNanos)) {
-        findSeries(stallStartNanos);
-      }
-      publishNextInterval(nowNanos);
+    if (nowNanos - stallStartNanos > MIN_STALL_NANOS && pendingCount < MAX_PENDING_COUNT) {
+      pendingStarts[pendingCount++] = stallStartNanos;
+      nextCheckNanos = nowNanos + delayNanos;
     } else if (nowNanos > nextCheckNanos) {
+      evaluateStalls();
       publishNextInterval(nowNanos);
     }
+  }
+
+  private void evaluateStalls() {
+    for (int index = 0; index < pendingCount; index++) {
+      if (!confirmSeries(pendingStarts[index])) {
+        findSeries(pendingStarts[index]);
+      }
+      // The time that this takes is not a stall.
+      previousNanos = Long.MAX_VALUE;
+    }
+    pendingCount = 0;
   }
 
   private boolean confirmSeries(long startNanos) {

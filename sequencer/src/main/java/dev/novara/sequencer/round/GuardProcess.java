@@ -29,7 +29,7 @@ public final class GuardProcess implements AutoCloseable {
     RoundWarmUp.runGuard();
     var guard = new Guard(lanes.getControl(), slot, SystemNanoClock.INSTANCE, counters, trace);
     if (config.isFreezeForecastEnabled() && config.idleMode() == IdleMode.SPIN) {
-      guard.enableForecast(new FreezeForecast(lanes.getControl()));
+      guard.enableForecast(new FreezeForecast(lanes.getControl(), slot));
     }
     threads.start(guard, config.idleMode().createIdleStrategy(), settings.cpu());
     counters.markReady();

@@ -55,14 +55,16 @@ public final class RoundWarmUp {
       for (int index = 0; index < guards.length; index++) {
         guards[index] = new Guard(lanes.getControl(), 0, clock, Counters.createInMemory(), null);
       }
-      guards[0].enableForecast(new FreezeForecast(lanes.getControl()));
+      guards[0].enableForecast(new FreezeForecast(lanes.getControl(), 0));
       var random = new SplittableRandom(1);
       repeatUntilCompiled(
           () -> {
-            var forecast = new FreezeForecast(lanes.getControl());
+            var forecast = new FreezeForecast(lanes.getControl(), 0);
             for (long tick = 0; tick < 2 * ROUNDS_PER_PASS; tick++) {
-              forecast.recordClockRead(
-                  tick * 1_000_000 + (tick % 4 == 0 ? 0 : random.nextInt(900_000)));
+              long startNanos = tick * 1_000_000 + (tick % 4 == 0 ? 0 : random.nextInt(900_000));
+              for (int offsetNanos = 0; offsetNanos < 20_000; offsetNanos += 1500) {
+                forecast.recordClockRead(startNanos + offsetNanos);
+              }
             }
             for (int count = 0; count < 200 * ROUNDS_PER_PASS; count++) {
               guards[count % guards.length].doWork();

@@ -42,7 +42,7 @@ class FreezeForecastTest {
   void keepsASeriesWhileItsStallsAreShort() {
     try (var lanes =
         new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
-      var forecast = new FreezeForecast(lanes.getControl());
+      var forecast = new FreezeForecast(lanes.getControl(), 0);
       int predictedCount = 0;
       for (long now = 500; now <= 200 * MILLISECOND; now += 500) {
         forecast.recordClockRead(now);
@@ -59,6 +59,24 @@ class FreezeForecastTest {
     }
   }
 
+  /** Otherwise all guards would be busy at once, just when a decision is most urgent. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eachGuardEvaluatesAStallAtItsOwnTimeAfterIt(int slot) {
+    try (var lanes =
+        new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
+      var forecast = new FreezeForecast(lanes.getControl(), slot);
+      long now = 0;
+      while (!lanes.getControl().isClosed(5 * MILLISECOND) && now < 5 * MILLISECOND) {
+        now += now > 0 && now % MILLISECOND == 0 ? FREEZE_NANOS : 500;
+        forecast.recordClockRead(now);
+      }
+
+      long delayNanos = now - (4 * MILLISECOND + FREEZE_NANOS);
+      assertThat(delayNanos).isBetween((slot + 1) * 10_000L, (slot + 1) * 10_000L + 500);
+    }
+  }
+
   @Test
   void reopensWhenThePeriodicFreezesStop() {
     assertThat(simulateHost(5000, 100 * MILLISECOND, 4 * MILLISECOND).closedShare()).isZero();
@@ -69,8 +87,8 @@ class FreezeForecastTest {
     long periodNanos = 4 * MILLISECOND;
     try (var lanes =
         new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
-      var first = new FreezeForecast(lanes.getControl());
-      var second = new FreezeForecast(lanes.getControl());
+      var first = new FreezeForecast(lanes.getControl(), 0);
+      var second = new FreezeForecast(lanes.getControl(), 1);
       int predictedCount = 0;
       for (long now = 1000; now < 100 * periodNanos; now += 1000) {
         if (now < 50 * periodNanos) {
@@ -90,8 +108,8 @@ class FreezeForecastTest {
   void aGuardThatDoesNotSeeAFreezeDoesNotSuppressTheOthersForecast() {
     try (var lanes =
         new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
-      var first = new FreezeForecast(lanes.getControl());
-      var second = new FreezeForecast(lanes.getControl());
+      var first = new FreezeForecast(lanes.getControl(), 0);
+      var second = new FreezeForecast(lanes.getControl(), 1);
       int predictedCount = 0;
       for (long now = 1000; now < 400 * MILLISECOND; now += 1000) {
         if ((now + MILLISECOND) % (2 * MILLISECOND + 2000) >= FREEZE_NANOS) {
@@ -125,7 +143,7 @@ class FreezeForecastTest {
     }
     try (var lanes =
         new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
-      var forecast = new FreezeForecast(lanes.getControl());
+      var forecast = new FreezeForecast(lanes.getControl(), 0);
       int predictedCount = 0;
       for (long now = 1000; !starts.isEmpty(); now += 1000) {
         forecast.recordClockRead(now);
@@ -154,7 +172,7 @@ class FreezeForecastTest {
     starts.add(Long.MAX_VALUE);
     try (var lanes =
         new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, boundNanos, 1), 0)) {
-      var forecast = new FreezeForecast(lanes.getControl());
+      var forecast = new FreezeForecast(lanes.getControl(), 0);
       long closedNanos = 0;
       int predictedCount = 0;
       for (long now = 0; now < 1000 * MILLISECOND; now += 200) {
