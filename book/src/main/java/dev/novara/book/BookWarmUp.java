@@ -29,7 +29,7 @@ public final class BookWarmUp implements AutoCloseable {
 
   private final OrderBook book =
       new OrderBook(
-          new VenueSettings(1, FIRM_COUNT, 400), 1, new LinkPolicy.Parameters(0, 0, 1, 2, 24));
+          new VenueSettings(1, FIRM_COUNT, 400), 1, new LinkPolicy.Parameters(0, 0, 1, 2, 24, 1));
   private final SplittableRandom random = new SplittableRandom(1);
   private long lastOrderId;
   private int midPrice;

@@ -18,18 +18,21 @@ final class LinkPolicy {
    * @param minLazySteps a shorter batch shows that the caller has time to spare
    * @param eagerOrderCount after a step has needed the backlog, it stays empty for so many orders
    * @param reviewSteps the two horizons are reviewed in turn, with so many steps between reviews
-   * @param horizonLeaves a horizon is set behind so many leaves, or twice as many orders of mean
-   *     quantity. It is moved back when half of that is no longer within it.
+   * @param horizonLeaves a horizon is set behind so many leaves, or four times as many orders of
+   *     mean quantity. It is moved back when half of that is no longer within it.
    * @param roundBacklogOrders a step of a round links or scans no longer backlog. The commit after
    *     a step that has needed the backlog links this many records more.
+   * @param extensionOrders before a horizon moves back, each commit scans at least this many
+   *     records of the backlog
    */
   record Parameters(
       int minLazySteps,
       int eagerOrderCount,
       int reviewSteps,
       int horizonLeaves,
-      int roundBacklogOrders) {
-    static final Parameters DEFAULT = new Parameters(3, 1 << 20, 1024, 256, 128);
+      int roundBacklogOrders,
+      int extensionOrders) {
+    static final Parameters DEFAULT = new Parameters(3, 1 << 20, 1024, 256, 128, 384);
   }
 
   /** A commit that reduces the backlog links this many records, and a multiple of its own. */
@@ -42,6 +45,12 @@ final class LinkPolicy {
 
   /** A review visits at most this many leaves in one commit. */
   private static final int LEAVES_PER_COMMIT = 12;
+
+  /** Fills move a best price towards its horizon, so each counts as this many steps of a review. */
+  private static final int STEPS_PER_WORK_UNIT = 8;
+
+  /** An extension scans the longest backlog within 444 fills, fewer than precede the horizon. */
+  private static final int RECORDS_PER_WORK_UNIT = 32;
 
   private static final long NO_RANK = Long.MAX_VALUE;
 
@@ -57,6 +66,7 @@ final class LinkPolicy {
   private int remainingBurstSteps;
   private long eagerEndPosition;
   private int unreviewedStepCount;
+  private int previousWorkUnits;
   private int reviewedSide;
 
   // The progress of the review: its next rank, what precedes that, and where half was reached.
@@ -65,7 +75,10 @@ final class LinkPolicy {
   private int reviewedLeafCount;
   private long halfRank;
 
-  /** Whether the reviewed side's horizon waits for an empty backlog. */
+  /**
+   * Whether the reviewed side's horizon waits until the orders up to {@link #reviewRank} are
+   * queued.
+   */
   private boolean isExtending;
 
   /** A moving average of the quantities of new orders, times 2^MEAN_QUANTITY_SHIFT. */
@@ -96,8 +109,11 @@ final class LinkPolicy {
     remainingBurstSteps = BURST_STEPS;
   }
 
-  /** Follows the commit of {@code stepCount} steps with {@code orderBytes} of new records. */
-  void linkOrders(int stepCount, long orderBytes) {
+  /**
+   * Follows the commit of {@code stepCount} steps with {@code orderBytes} of new records, after
+   * which the matcher has counted {@code workUnits}.
+   */
+  void linkOrders(int stepCount, long orderBytes, int workUnits) {
     long position = nursery.getCommittedPosition();
     if (demandCount != linker.getDemandCount()) {
       linker.linkBacklog(getRoundBacklogBytes());
@@ -107,7 +123,7 @@ final class LinkPolicy {
     remainingBurstSteps = Math.max(remainingBurstSteps - stepCount, 0);
     boolean hasSpareTime =
         stepCount < parameters.minLazySteps() && (stepCount == 0 || remainingBurstSteps == 0);
-    if (hasSpareTime || isExtending || position < eagerEndPosition) {
+    if (hasSpareTime || position < eagerEndPosition) {
       linker.linkBacklog(CATCH_UP_BYTES + CATCH_UP_FACTOR * orderBytes);
     }
     linker.queueNearOrders();
@@ -115,18 +131,24 @@ final class LinkPolicy {
     // A dead order leaves the mean unchanged.
     long liveMask = (-(long) quantity & -orderBytes) >> 63;
     scaledMeanQuantity += (quantity - (scaledMeanQuantity >> MEAN_QUANTITY_SHIFT)) & liveMask;
-    unreviewedStepCount += stepCount;
-    boolean isDue =
-        isExtending
-            ? linker.getBacklogBytes() == 0
-            : unreviewedStepCount >= parameters.reviewSteps();
+    int addedUnits = workUnits - previousWorkUnits;
+    unreviewedStepCount += stepCount + STEPS_PER_WORK_UNIT * addedUnits;
+    previousWorkUnits = workUnits;
     // The present horizons have classified the record of a long order, which may still rest.
-    if (isDue && nursery.getStepOrder() == nursery.getEndOrder()) {
-      reviewHorizon();
+    if (unreviewedStepCount >= parameters.reviewSteps()
+        && nursery.getStepOrder() == nursery.getEndOrder()) {
+      reviewHorizon(addedUnits);
     }
   }
 
-  private void reviewHorizon() {
+  private void reviewHorizon(int addedUnits) {
+    if (isExtending) {
+      long recordCount = parameters.extensionOrders() + (long) RECORDS_PER_WORK_UNIT * addedUnits;
+      if (linker.continueExtension(reviewRank, recordCount * ORDER_BYTES)) {
+        moveHorizon(reviewRank);
+      }
+      return;
+    }
     if (reviewRank == NO_RANK) {
       reviewRank = PassiveLimits.getBound(base, reviewedSide);
       reviewedQuantity = 0;
@@ -135,7 +157,7 @@ final class LinkPolicy {
     }
 
     int leafCount = parameters.horizonLeaves();
-    long fullQuantity = Math.max(1, scaledMeanQuantity >> MEAN_QUANTITY_SHIFT) * 2 * leafCount;
+    long fullQuantity = Math.max(1, scaledMeanQuantity >> MEAN_QUANTITY_SHIFT) * 4 * leafCount;
     long leaf = PriceTrie.findLeaf(base, reviewRank);
     for (int count = 0; count < LEAVES_PER_COMMIT; count++) {
       reviewedQuantity += PriceTotals.getQuantity(base, leaf);
@@ -156,21 +178,30 @@ final class LinkPolicy {
     }
   }
 
-  /** Moves the horizon to {@code rank}, or starts to empty the backlog if it must. */
+  /** Moves the horizon to {@code rank}, starts an extension to it, or leaves the horizon. */
   private void finishReview(long rank) {
-    int side = reviewedSide;
-    long horizon = linker.getHorizon(side);
-    isExtending = false;
+    long horizon = linker.getHorizon(reviewedSide);
     if (rank <= horizon || linker.getBacklogBytes() == 0) {
-      // The bound can have passed the rank since the review began.
-      linker.setHorizon(Math.max(rank, PassiveLimits.getBound(base, side)));
+      moveHorizon(rank);
+    } else if (halfRank > horizon) {
+      isExtending = true;
+      reviewRank = rank;
+      linker.startExtension();
     } else {
-      isExtending = halfRank > horizon;
+      selectOtherSide();
     }
+  }
+
+  private void moveHorizon(long rank) {
+    // The bound can have passed the rank since the review began.
+    linker.setHorizon(Math.max(rank, PassiveLimits.getBound(base, reviewedSide)));
+    selectOtherSide();
+  }
+
+  private void selectOtherSide() {
+    isExtending = false;
     reviewRank = NO_RANK;
-    if (!isExtending) {
-      reviewedSide ^= 1;
-      unreviewedStepCount = 0;
-    }
+    reviewedSide ^= 1;
+    unreviewedStepCount = 0;
   }
 }

@@ -281,7 +281,7 @@ public final class OrderBook implements AutoCloseable {
     removals.commit();
     controls.commit();
     passiveLimits.commit();
-    linkPolicy.linkOrders(stepCount, orderBytes);
+    linkPolicy.linkOrders(stepCount, orderBytes, matcher.getWorkUnits());
     maintenance.maintainIfDue(stepCount, !isPending());
     committedStep += appliedCount;
     appliedCount = 0;

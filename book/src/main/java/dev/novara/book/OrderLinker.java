@@ -28,7 +28,7 @@ import static dev.novara.protocol.OrderFlags.SELL;
  * Links new orders into their price queues and their firms' lists, as late as possible: most are
  * canceled before a step needs either. No result depends on when that happens.
  *
- * <p>Each side has a <i>horizon</i>, a rank a few hundred orders behind its best. A <i>near</i>
+ * <p>Each side has a <i>horizon</i>, a rank about a thousand orders behind its best. A <i>near</i>
  * order, which is within it, is queued before the next search for a best order. The <i>backlog</i>
  * is the nursery's records from {@link #linkPosition} on, whose other links wait for their
  * promotion. So the queued orders of a price are always its oldest, and so are the listed orders of
@@ -47,6 +47,9 @@ final class OrderLinker {
 
   /** The live orders of earlier positions are queued and listed. */
   private long linkPosition;
+
+  /** Before it, the backlog's orders are queued up to the rank to which a horizon is moving. */
+  private long extensionPosition;
 
   private long maxBacklogBytes;
 
@@ -131,7 +134,26 @@ final class OrderLinker {
     return buyHorizon + ((sellHorizon - buyHorizon) & -side);
   }
 
-  /** A horizon may move away from the best price only while there is no backlog. */
+  void startExtension() {
+    extensionPosition = linkPosition;
+  }
+
+  /**
+   * Queues the orders up to {@code rank} among the next records of the backlog, and returns whether
+   * no record remains. None may have an uncommitted removal.
+   */
+  boolean continueExtension(long rank, long maxBytes) {
+    long position = Math.max(extensionPosition, linkPosition);
+    extensionPosition = Math.min(position + maxBytes, getBacklogEnd());
+    for (long endPosition; position < extensionPosition; position = endPosition) {
+      endPosition = Nursery.getScanEnd(position, extensionPosition);
+      runExtensionPass(base, Nursery.runSurvivorPass(base, position, endPosition), rank);
+      finishQueueing();
+    }
+    return extensionPosition == getBacklogEnd();
+  }
+
+  /** A horizon may move away from the best price only over prices whose orders are all queued. */
   void setHorizon(long rank) {
     if (rank >>> 31 == BUY) {
       buyHorizon = rank;
@@ -280,6 +302,19 @@ final class OrderLinker {
       }
     }
     return offset;
+  }
+
+  private static void runExtensionPass(long base, long survivorBytes, long maxRank) {
+    long minRank = maxRank & PriceTrie.NO_RANK;
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      long order = getUnsignedInt(item, SURVIVOR_LIST);
+      long owner = Orders.getOwner(base, order);
+      long offset = Orders.getNurseryRank(base, order, owner) - minRank;
+      if (Long.compareUnsigned(offset, maxRank - minRank) <= 0 && owner < QUEUED_BIT) {
+        putShort(base, order + OWNER, owner | QUEUED_BIT);
+        queueYoungOrder(base, order, owner, Orders.getQuantity(base, order));
+      }
+    }
   }
 
   private static void runLinkPass(long base, long survivorBytes) {

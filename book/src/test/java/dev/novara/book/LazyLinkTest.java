@@ -154,6 +154,23 @@ final class LazyLinkTest {
   }
 
   @Test
+  void horizonsMoveAheadOfADriftingPriceAndLeaveTheBacklog() {
+    try (var generator = new FlowGenerator(FlowShape.parse("drift=1e-4"));
+        var driftingBook = new OrderBook(generator.getBook().getSettings())) {
+      driftingBook.applyAll(generator.generatePreload());
+      StepBatch steps = generator.generateRounds(10_000);
+      for (int index = 0; index < steps.getCount(); index += FlowGenerator.ROUND_STEPS) {
+        BookBenchmark.applyRound(
+            driftingBook, steps.getWords(), index, index + FlowGenerator.ROUND_STEPS);
+      }
+      assertThat(driftingBook.getLinker().getDemandCount()).isZero();
+      assertThat(driftingBook.getLinker().getBacklogBytes())
+          .isGreaterThan(Layout.NURSERY_BYTES / 2);
+      assertThat(driftingBook.computeStateHash()).isEqualTo(generator.getBook().computeStateHash());
+    }
+  }
+
+  @Test
   void idleCommitsEmptyTheBacklog() {
     for (int count = 0; count < NEAR_ORDER_COUNT + FAR_ORDER_COUNT; count += 16) {
       book.commit();
@@ -165,7 +182,7 @@ final class LazyLinkTest {
   /** A horizon that moved ahead of the order would leave it classified as far, and unqueued. */
   @Test
   void longOrderThatRestsBeyondTheHorizonBecomesTheBestOrder() {
-    var parameters = new LinkPolicy.Parameters(0, 0, 1, 128, 128);
+    var parameters = new LinkPolicy.Parameters(0, 0, 1, 64, 128, 128);
     try (var lazyBook = new OrderBook(book.getSettings(), 1, parameters)) {
       var steps = new StepBatch(NEAR_ORDER_COUNT);
       for (int index = 0; index < NEAR_ORDER_COUNT; index++) {

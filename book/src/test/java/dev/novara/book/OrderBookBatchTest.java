@@ -71,6 +71,7 @@ final class OrderBookBatchTest {
         random.nextInt(20),
         random.nextInt(100),
         1 << random.nextInt(7),
+        random.nextInt(4),
         random.nextInt(4));
   }
 
