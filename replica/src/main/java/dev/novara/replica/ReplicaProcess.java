@@ -123,7 +123,7 @@ public final class ReplicaProcess implements AutoCloseable {
     AgentThreads threads = resources.add(new AgentThreads());
     node.startThreads(threads, enableRealTime(config, index, counters));
     feed.startThreads(threads);
-    // The name gives it the applier's low priority.
+    // The name gives it a low priority.
     Thread.ofPlatform().name("applier-warm-up").daemon().start(() -> warmUp(config));
     counters.markReady();
   }

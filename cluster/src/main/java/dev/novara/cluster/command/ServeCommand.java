@@ -21,9 +21,12 @@ import picocli.CommandLine.Option;
 
 /** Runs one process of a cluster until SIGTERM or SIGINT, and then stops it in order. */
 public abstract class ServeCommand implements Callable<Integer> {
-  /** The threads that can stay busy for long, on the CPUs on which replicas flush and vote. */
+  /**
+   * The threads that can stay busy for long, and for which no request waits. The applier is not
+   * among them, because the gateways' feeds wait for it.
+   */
   private static final Pattern BACKGROUND_THREAD_NAMES =
-      Pattern.compile("C[12] Compiler|applier|feed-que|feed-rep|feed-arc");
+      Pattern.compile("C[12] Compiler|applier-warm|feed-que|feed-rep|feed-arc");
 
   private final Role role;
 
@@ -55,7 +58,10 @@ public abstract class ServeCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     // A sequencer can have answered requests before its start returns.
     ShutdownSignal.startUntilSignal(this::startMember, this::warmUpProcess, role == Role.SEQUENCER);
-    if (isSpinning) {
+    // A process's threads share one weight, of which its spinning threads would leave a lowered
+    // compiler 3%. Callers of a method wait while a preempted compiler replaces its code. See
+    // journal/bugs/preempted-compiler-stalls-callers.md.
+    if (isSpinning && role != Role.SEQUENCER && role != Role.GUARD) {
       ThreadPriority.BACKGROUND.applyToThreads(BACKGROUND_THREAD_NAMES);
     }
     logEvent("started");
