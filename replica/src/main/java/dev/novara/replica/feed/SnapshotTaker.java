@@ -125,6 +125,7 @@ final class SnapshotTaker implements AutoCloseable {
   int doWork(BookFollower follower) {
     try {
       if (encoder != null) {
+        writeFullChunkIfDue(Objects.requireNonNull(writer));
         return encodePart(encoder);
       }
       if (writer != null) {
@@ -181,14 +182,22 @@ final class SnapshotTaker implements AutoCloseable {
     }
     writer = directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
     encoder = source.getBook().beginSnapshot(writer);
+    nextChunkNanos = clock.nanoTime();
     return encodePart(encoder);
+  }
+
+  /** For a deep book, the paced writes take about as long as the encoding, so they overlap it. */
+  private void writeFullChunkIfDue(SnapshotWriter activeWriter) {
+    if (activeWriter.hasFullChunk() && clock.nanoTime() - nextChunkNanos >= 0) {
+      activeWriter.writeFullChunk();
+      nextChunkNanos = clock.nanoTime() + settings.snapshotChunkIntervalNanos();
+    }
   }
 
   private int encodePart(SnapshotEncoder activeEncoder) throws IOException {
     if (activeEncoder.writePart()) {
       activeEncoder.close();
       encoder = null;
-      nextChunkNanos = clock.nanoTime();
     }
     return 1;
   }

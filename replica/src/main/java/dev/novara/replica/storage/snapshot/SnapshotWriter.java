@@ -6,8 +6,8 @@ import dev.novara.replica.storage.disk.PageBuffer;
 import dev.novara.replica.storage.disk.RecordFrame;
 import dev.novara.replica.storage.log.LogPrefix;
 import java.io.OutputStream;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +23,13 @@ public final class SnapshotWriter extends OutputStream {
   private final LogPrefix prefix;
   private final int chunkBytes;
   private final CRC32C bodyChecksum = new CRC32C();
-  private final Deque<PageBuffer> chunks = new ArrayDeque<>();
+
+  /** The unwritten chunks. The first is written last, because its header describes the content. */
+  private final List<PageBuffer> chunks = new ArrayList<>();
+
   private Disk.@Nullable File file;
   private long sizeBytes = SnapshotHeader.BYTES;
-  private long writtenBytes;
+  private long writtenChunkCount;
   private boolean isContentComplete;
   private boolean isRenamed;
 
@@ -65,6 +68,16 @@ public final class SnapshotWriter extends OutputStream {
     }
   }
 
+  /** Returns whether {@link #writeFullChunk} has a chunk to write. */
+  public boolean hasFullChunk() {
+    return chunks.size() > 2;
+  }
+
+  /** Writes one chunk while the content still grows. {@link #hasFullChunk} must be true. */
+  public void writeFullChunk() {
+    writeSecondChunk();
+  }
+
   /**
    * Ends the content and writes one bounded chunk. Returns true when the snapshot is durable. The
    * caller paces the calls, and may repeat one after a {@link DiskFullException}.
@@ -81,8 +94,12 @@ public final class SnapshotWriter extends OutputStream {
           .encode(chunks.getFirst().getBytes());
       isContentComplete = true;
     }
-    if (writtenBytes < sizeBytes) {
-      writeFirstChunk();
+    if (chunks.size() > 1) {
+      writeSecondChunk();
+      return false;
+    }
+    if (!chunks.isEmpty()) {
+      writeChunk(0, 0);
       return false;
     }
     if (!isRenamed) {
@@ -118,15 +135,18 @@ public final class SnapshotWriter extends OutputStream {
     }
   }
 
+  private void writeSecondChunk() {
+    writeChunk(1, (writtenChunkCount + 1) * chunkBytes);
+  }
+
   // Each chunk is flushed, so no long flush delays the log, and one that failed is simply repeated.
-  private void writeFirstChunk() {
+  private void writeChunk(int index, long position) {
     if (file == null) {
       file = disk.open(temporaryName, Disk.Mode.CREATE);
     }
-    int length = (int) Math.min(chunkBytes, sizeBytes - writtenBytes);
-    chunks.getFirst().write(file, writtenBytes, length);
+    chunks.get(index).write(file, position, (int) Math.min(chunkBytes, sizeBytes - position));
     file.flush();
-    chunks.removeFirst().close();
-    writtenBytes += length;
+    chunks.remove(index).close();
+    writtenChunkCount++;
   }
 }

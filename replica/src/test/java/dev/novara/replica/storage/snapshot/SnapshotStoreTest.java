@@ -10,6 +10,7 @@ import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.log.LogPrefix;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class SnapshotStoreTest {
@@ -110,6 +111,33 @@ class SnapshotStoreTest {
       assertThat(file.read(actual, 0, 1)).isZero();
     }
     assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
+  void writesFullChunksWhileTheContentGrows() throws Exception {
+    chain.appendGroups(directory, 1);
+    int chunkBytes = store.getChunkBytes();
+    byte[] expected = new byte[9 * chunkBytes / 2];
+    new SplittableRandom(1).nextBytes(expected);
+    int earlyChunkCount = 0;
+
+    try (SnapshotWriter writer = store.beginSnapshot(chain.getPrefix(1))) {
+      for (int offset = 0; offset < expected.length; offset += chunkBytes / 2) {
+        writer.write(expected, offset, chunkBytes / 2);
+        if (writer.hasFullChunk()) {
+          writer.writeFullChunk();
+          earlyChunkCount++;
+        }
+      }
+      assertThat(store.listSnapshots()).isEmpty();
+      writer.writeAllChunks();
+    }
+
+    assertThat(earlyChunkCount).isEqualTo(3);
+    assertThat(
+            store.loadNewestAtOrBefore(
+                Long.MAX_VALUE, content -> assertThat(content).hasBinaryContent(expected)))
+        .isEqualTo(chain.getPrefix(1));
   }
 
   @Test
