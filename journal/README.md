@@ -72,6 +72,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Segment compaction and the trade record](segment-compaction.md)
 - [Priority of the voter and flush threads](replica-scheduling.md)
 - [Real-time priority for replicas](real-time-replicas.md)
+- [What the open's finality waits for](finality-tail.md)
 - [Growth of a replica's resident memory](replica-memory.md)
 - [Bug notes](bugs/README.md#storage-archives-and-backups)
 

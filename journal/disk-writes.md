@@ -100,3 +100,14 @@ Three later pairs ran the open without a fault, in turns, with and without the p
 
 Two of the pairs applied much less with the pool. It writes nothing during a burst, and the round's rate varies that much with the state of its core, but three pairs do not exclude a cost. That needs an idle host.
 In several runs the latest notice took far longer than any timed stage, such as 47 ms against 17 ms on a tmpfs. So some lateness arises in the replication thread or in the clients' polling, which have no timer.
+
+### On an idle host
+
+Six more pairs ran the open on 32 otherwise idle CPUs, each with the pool first. The even pairs had no tiered compilation. Cells have the goodput in M/s, the p99 of finality in ms, and the steal time.
+
+| Files | Pair 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Zeroed | 5.6, 8.9, 5.5% | 4.7, 9.9, 3.0% | 6.5, 4.4, 0.4% | 6.3, 5.3, 1.3% | 8.5, 4.6, 0.2% | 8.6, 2.9, 0.2% |
+| New | 4.9, 12.7, 5.1% | 5.4, 7.5, 1.6% | 8.7, 5.5, 0.5% | 8.4, 8.1, 0.3% | 8.7, 4.1, 0.2% | 7.9, 4.1, 0.1% |
+
+Goodput follows the steal time. Up to 0.5% its median is 8.5M/s with either kind of file, and only pair 3 suggests a cost. The p99 was lower with the pool in four pairs, so the pool stays. A cost of a tenth is still not excluded.

@@ -20,7 +20,7 @@ from 4.2% to 0.12%, in turns of one run. `SCHED_FIFO` alone gave 3.3%, and spinn
 Each thread checked its own CPU share between duty cycles. In four of five runs the new `stage_max_nanos` counters showed a flush of 967-997 ms, which the
 quorum mostly hid. Samples of `/proc` showed the real-time thread running without a break, each time with a C1 or C2 thread runnable on the same CPU. So
 it most likely spins inside the JVM for the compiler thread that it has preempted, until the kernel's limit on real-time threads acts. The place in the JVM
-was not identified. A check between duty cycles cannot see that, so a third thread now reads both CPU clocks every 4 ms. It gives a thread the normal policy while
+was [identified later](bugs/preempted-compiler-stalls-callers.md). A check between duty cycles cannot see that, so a third thread now reads both CPU clocks every 4 ms. It gives a thread the normal policy while
 it uses over three quarters of a CPU. The third thread could meet the same spin while its own few methods are compiled; no run has shown that.
 
 ## Measurement

@@ -54,3 +54,9 @@ the two were not measured apart.
 
 I had expected the disk to explain the rest. The writers do not show that, although they ran after the burst and not in it. The virtual CPUs
 waited 1-13 s for the host in each run, and five replicas share eight of them.
+
+## The applier has the normal priority again
+
+Every FIX message waits for a replica's applier. While other programs took the replicas' CPUs, firms once could hardly log on for a minute: at nice 10, the applier gets a tenth of what each other runnable thread of its process gets.
+The voter and flush threads now have [real-time priority](real-time-replicas.md), and gain nothing from that. Without the privilege they keep their short slice, but may wait longer, as in the first table.
+I did not repeat the FIX case, or measure an unprivileged replica with this change.

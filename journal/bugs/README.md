@@ -12,6 +12,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Writes to one lane's files made every other lane lose fills](lane-writes-drop-other-lanes-fills.md)
 - [Late answers, and revocations without a crash (open)](missed-bounds-and-stalls.md)
 - [Some responses took milliseconds, and thousands a run were late for no known reason](responses-of-milliseconds.md)
+- [A preempted compiler stalls the callers of a method (open)](preempted-compiler-stalls-callers.md)
 - [A slack above 2.097 ms was dropped](slack-above-2ms-ignored.md)
 - [A preempted round applied a request after its slack](slack-ends-during-preemption.md)
 - [A lane's user could stall every lane's rounds for ever, by damaging its files slowly](slow-damage-stalls-rounds.md)
