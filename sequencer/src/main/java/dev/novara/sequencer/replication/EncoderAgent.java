@@ -151,7 +151,7 @@ public final class EncoderAgent implements Agent {
     if (steps.getCount() == 0) {
       return queues.getWord(Word.BLOCK_REQUEST_COUNT) != servedRequestCount;
     }
-    return isStopped || steps.getCount() >= steps.getCapacity() / 4 || nowNanos - nextSealNanos >= 0;
+    return isStopped || steps.getCount() == steps.getCapacity() || nowNanos - nextSealNanos >= 0;
   }
 
   private int sealBlock(long nowNanos) {
