@@ -234,7 +234,7 @@ public final class InProcessFirm implements Firm.Venue, AutoCloseable {
     var codec = new CommitCodec();
     long step = lane.getCompleteStep() + 1;
     for (byte[] record : codec.encodeCommit(new Commit(index, 1, 0, 0, changes))) {
-      lane.getFirm(NUMBER).addRecord(step, record, codec);
+      lane.getFirm(NUMBER).addRecord(step, record, codec::decodeCommit);
     }
     lane.advanceTo(step);
     lane.writeChanges();

@@ -28,6 +28,9 @@ public final class CacheFollower implements AutoCloseable {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   public interface Listener {
+    /** Returns the commit of {@code firm} that this thread has encoded as {@code records}, or null. */
+    @Nullable Commit findOwnCommit(int firm, List<byte[]> records);
+
     /** The cache of {@code firm} has applied {@code commit}, and nothing after it. */
     void onCommit(int firm, Commit commit);
 
@@ -203,9 +206,10 @@ public final class CacheFollower implements AutoCloseable {
         firm.addStep(entry.finalStep());
         continue;
       }
-      Commit commit = firm.addRecord(entry.step(), entry.record(), codec);
+      int number = entry.firm();
+      Commit commit = firm.addRecord(entry.step(), entry.record(), records -> decodeCommit(number, records));
       if (commit != null) {
-        listener.onCommit(entry.firm(), commit);
+        listener.onCommit(number, commit);
       }
     }
     lanes.forEach(lane -> lane.advanceTo(lastStep));
@@ -213,6 +217,11 @@ public final class CacheFollower implements AutoCloseable {
       currentNanos = clock.nanoTime();
       setFailure(null);
     }
+  }
+
+  private Commit decodeCommit(int firm, List<byte[]> records) {
+    Commit commit = listener.findOwnCommit(firm, records);
+    return commit == null ? codec.decodeCommit(records) : commit;
   }
 
   private void checkFeed(FinalStepReader source, boolean isAwaiting) {

@@ -1,5 +1,6 @@
 package dev.novara.gateway.cache;
 
+import java.util.function.Function;
 import dev.novara.gateway.orders.CancelCause;
 import dev.novara.gateway.orders.FinalStep;
 import dev.novara.gateway.store.Commit;
@@ -123,8 +124,11 @@ public final class FirmCache implements Store.FinalState {
     return summary.commitCount == 0 ? new TreeMap<>() : buffer.listEntries(firm, table.getCode());
   }
 
-  /** Takes a gateway record of {@code step}, and returns the commit that it completes, if any. */
-  public @Nullable Commit addRecord(long step, byte[] record, CommitCodec codec) {
+  /**
+   * Takes a gateway record of {@code step}, and returns the commit that it completes, if any.
+   * {@code decoder} gets all records of that commit.
+   */
+  public @Nullable Commit addRecord(long step, byte[] record, Function<List<byte[]>, Commit> decoder) {
     if (!CommitCodec.isCommitRecord(record)) {
       return null;
     }
@@ -138,7 +142,7 @@ public final class FirmCache implements Store.FinalState {
     if (hasFirstRecord && CommitCodec.isLastRecord(record)) {
       List<byte[]> records = removePartialRecords();
       records.add(record);
-      commit = codec.decodeCommit(records);
+      commit = decoder.apply(records);
       applyCommit(step, commit);
     } else if (hasFirstRecord) {
       buffer.putValue(firm, new Key(RECORD_TABLE, summary.partialRecordCount++), record);

@@ -1,5 +1,7 @@
 package dev.novara.gateway.owner;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.orders.LaneRequest;
 import dev.novara.gateway.store.Commit;
@@ -17,7 +19,7 @@ final class CommitQueue {
    * @param endRequestId the ids of this commit's requests, and of earlier ones, are below it
    * @param releases what must not be seen before the commit is final
    */
-  private record OpenCommit(List<byte[]> records, long endRequestId, List<Runnable> releases) {}
+  private record OpenCommit(Commit content, List<byte[]> records, long endRequestId, List<Runnable> releases) {}
 
   private final Store store;
   private final long writerId;
@@ -53,7 +55,7 @@ final class CommitQueue {
   /** Commits the store's changes. {@code reportedStep} is as in {@link Commit}. */
   void addCommit(long reportedStep, long endRequestId) {
     var commit = new Commit(nextIndex++, writerId, reportedStep, 0, store.takeChanges());
-    commits.add(new OpenCommit(codec.encodeCommit(commit), endRequestId, new ArrayList<>()));
+    commits.add(new OpenCommit(commit, codec.encodeCommit(commit), endRequestId, new ArrayList<>()));
   }
 
   /** Runs {@code release} once all commits are final. */
@@ -75,6 +77,14 @@ final class CommitQueue {
         sentEndRequestId = commit.endRequestId;
       }
     }
+  }
+
+  /** Returns the oldest commit if it has these {@code records}, or null. */
+  @Nullable Commit findOldestCommit(List<byte[]> records) {
+    return !commits.isEmpty()
+            && Arrays.deepEquals(commits.getFirst().records.toArray(), records.toArray())
+        ? commits.getFirst().content
+        : null;
   }
 
   /** Records that the oldest commit is final. */

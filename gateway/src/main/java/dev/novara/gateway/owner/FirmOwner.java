@@ -127,6 +127,11 @@ final class FirmOwner {
     }
   }
 
+  /** Returns its next commit to become final if that has these {@code records}, or null. */
+  @Nullable Commit findOwnCommit(List<byte[]> records) {
+    return state == null ? null : state.commits.findOldestCommit(records);
+  }
+
   /** Takes each final commit of the firm. */
   void handleCommit(Commit commit) {
     if (state == null || isEnded) {

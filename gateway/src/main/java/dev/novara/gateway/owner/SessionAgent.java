@@ -1,5 +1,6 @@
 package dev.novara.gateway.owner;
 
+import org.jspecify.annotations.Nullable;
 import dev.novara.cluster.launch.CounterNames;
 import dev.novara.gateway.cache.CacheFollower;
 import dev.novara.gateway.cache.LaneCache;
@@ -134,6 +135,12 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
     tickSizeQueries.removeIf(this::tryAnswerQuery);
     pollOwners();
     return workCount;
+  }
+
+  @Override
+  public @Nullable Commit findOwnCommit(int firm, List<byte[]> records) {
+    FirmOwner owner = owners.get(firm);
+    return owner == null ? null : owner.findOwnCommit(records);
   }
 
   @Override

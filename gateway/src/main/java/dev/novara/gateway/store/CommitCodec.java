@@ -6,20 +6,13 @@ import dev.novara.gateway.link.FirmBinding;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.zip.DataFormatException;
-import java.util.zip.Deflater;
 import java.util.zip.Inflater;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.io.ExpandableDirectBufferOutputStream;
 
 /**
  * Converts between a {@link Commit} and its gateway records. One thread uses it.
@@ -43,6 +36,7 @@ public final class CommitCodec {
   private static final int FIRST_FLAG = 1;
   private static final int LAST_FLAG = 2;
   private static final short NUMBER_NAME = -1;
+  private static final int MAX_CHANGE_OVERHEAD_BYTES = 1 + Short.BYTES + Long.BYTES + Integer.BYTES;
 
   /** DEFLATE expands no input by more than this. */
   private static final int MAX_COMPRESSION_RATIO = 1032;
@@ -67,9 +61,9 @@ public final class CommitCodec {
       applied_stepapplied_part_count"""
           .getBytes(UTF_8);
 
-  private final Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
+  private final FixedCodeDeflater deflater = new FixedCodeDeflater(DICTIONARY);
   private final Inflater inflater = new Inflater(true);
-  private final ExpandableArrayBuffer plainBuffer = new ExpandableArrayBuffer();
+  private ByteBuffer plainBuffer = ByteBuffer.allocate(FirmBinding.MAX_RECORD_BYTES);
 
   /**
    * Returns whether {@code record} is part of a commit.
@@ -98,21 +92,19 @@ public final class CommitCodec {
 
   public List<byte[]> encodeCommit(Commit commit) {
     int byteCount = writePlainBody(commit);
-    deflater.reset();
-    deflater.setDictionary(DICTIONARY);
-    deflater.setInput(plainBuffer.byteArray(), 0, byteCount);
-    deflater.finish();
+    ByteBuffer body = deflater.deflateBytes(plainBuffer.array(), byteCount);
     List<byte[]> records = new ArrayList<>(1);
-    ByteBuffer record = ByteBuffer.allocate(FirmBinding.MAX_RECORD_BYTES);
-    while (!deflater.finished()) {
-      record.clear().put(ORDER_ENTRY_STREAM).put(FORMAT_VERSION).put((byte) 0);
-      if (records.isEmpty()) {
-        record.put(FLAGS_OFFSET, (byte) FIRST_FLAG).putInt(byteCount);
-      }
-      if (deflater.deflate(record) > 0) {
-        records.add(Arrays.copyOf(record.array(), record.position()));
-      }
+    while (body.hasRemaining()) {
+      int prefixBytes = HEADER_BYTES + (records.isEmpty() ? Integer.BYTES : 0);
+      byte[] record =
+          new byte[Math.min(FirmBinding.MAX_RECORD_BYTES, prefixBytes + body.remaining())];
+      record[0] = ORDER_ENTRY_STREAM;
+      record[VERSION_OFFSET] = FORMAT_VERSION;
+      body.get(record, prefixBytes, record.length - prefixBytes);
+      records.add(record);
     }
+    ByteBuffer.wrap(records.getFirst()).putInt(HEADER_BYTES, byteCount);
+    records.getFirst()[FLAGS_OFFSET] |= FIRST_FLAG;
     records.getLast()[FLAGS_OFFSET] |= LAST_FLAG;
     return records;
   }
@@ -133,29 +125,27 @@ public final class CommitCodec {
   }
 
   private int writePlainBody(Commit commit) {
-    var output = new ExpandableDirectBufferOutputStream(plainBuffer);
-    try (var data = new DataOutputStream(output)) {
-      data.writeLong(commit.index());
-      data.writeLong(commit.writerId());
-      data.writeLong(commit.reportedStep());
-      data.writeLong(commit.lastRequestId());
-      for (var change : commit.changes().entrySet()) {
-        data.writeByte(change.getKey().tableCode());
-        if (change.getKey().name() instanceof String text) {
-          byte[] name = text.getBytes(UTF_8);
-          data.writeShort(name.length);
-          data.write(name);
-        } else {
-          data.writeShort(NUMBER_NAME);
-          data.writeLong((Long) change.getKey().name());
-        }
-        data.writeInt(change.getValue().length);
-        data.write(change.getValue());
-      }
-      return data.size();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+    plainBuffer.clear();
+    plainBuffer.putLong(commit.index()).putLong(commit.writerId());
+    plainBuffer.putLong(commit.reportedStep()).putLong(commit.lastRequestId());
+    commit.changes().forEach(this::writeChange);
+    return plainBuffer.position();
+  }
+
+  private void writeChange(Key key, byte[] value) {
+    byte[] name = key.name() instanceof String text ? text.getBytes(UTF_8) : null;
+    int byteCount = MAX_CHANGE_OVERHEAD_BYTES + (name == null ? 0 : name.length) + value.length;
+    if (plainBuffer.remaining() < byteCount) {
+      plainBuffer =
+          ByteBuffer.allocate(2 * plainBuffer.position() + byteCount).put(plainBuffer.flip());
     }
+    plainBuffer.put((byte) key.tableCode());
+    if (name == null) {
+      plainBuffer.putShort(NUMBER_NAME).putLong((Long) key.name());
+    } else {
+      plainBuffer.putShort((short) name.length).put(name);
+    }
+    plainBuffer.putInt(value.length).put(value);
   }
 
   private ByteBuffer inflateBody(ByteBuffer body) throws DataFormatException {
