@@ -47,7 +47,7 @@ final class FixGateway implements AutoCloseable {
   /** Each has a subscription to a replica. */
   private static final int MAX_THREAD_COUNT = 8;
 
-  private static final int CPUS_PER_THREAD = 3;
+  private static final int CPUS_PER_THREAD = 2;
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
 
   private final ClusterConfig config;

@@ -129,12 +129,14 @@ public final class CacheDirectory implements AutoCloseable {
     @Override
     public void writeEntries(List<Map.Entry<byte[], byte[]>> entries) {
       Transaction transaction = environment.beginTransaction(null, null);
-      for (var entry : entries) {
-        var key = new DatabaseEntry(entry.getKey());
-        if (entry.getValue().length == 0) {
-          database.delete(transaction, key);
-        } else {
-          database.put(transaction, key, new DatabaseEntry(entry.getValue()));
+      try (Cursor cursor = database.openCursor(transaction, new CursorConfig().setNonSticky(true))) {
+        for (var entry : entries) {
+          var key = new DatabaseEntry(entry.getKey());
+          if (entry.getValue().length > 0) {
+            cursor.put(key, new DatabaseEntry(entry.getValue()));
+          } else if (cursor.get(key, null, Get.SEARCH, null) != null) {
+            cursor.delete();
+          }
         }
       }
       transaction.commit();

@@ -219,8 +219,16 @@ public final class FirmCache implements Store.FinalState {
     }
     summary.commitCount++;
     summary.lastRequestId = Math.max(summary.lastRequestId, commit.lastRequestId());
-    commit.changes().forEach((key, value) -> buffer.putValue(firm, key, value));
+    commit.changes().forEach(this::applyChange);
     removeSteps(commit.reportedStep());
+  }
+
+  private void applyChange(Key key, byte[] value) {
+    if (value.length == 0 && key.tableCode() == Table.PENDING_REQUEST.getCode()) {
+      buffer.deleteUniqueValue(firm, key);
+    } else {
+      buffer.putValue(firm, key, value);
+    }
   }
 
   private void removeSteps(long lastStep) {
@@ -231,7 +239,7 @@ public final class FirmCache implements Store.FinalState {
       if (firstQueuedStep > lastStep) {
         return;
       }
-      buffer.deleteValue(firm, new Key(STEP_TABLE, summary.firstStepIndex++));
+      buffer.deleteUniqueValue(firm, new Key(STEP_TABLE, summary.firstStepIndex++));
       firstQueuedStep = 0;
     }
   }

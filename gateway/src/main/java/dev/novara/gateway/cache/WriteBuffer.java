@@ -49,8 +49,8 @@ final class WriteBuffer {
   /** A value other than a {@code byte[]} is encoded as JSON when it is written. */
   private Map<OwnedKey, Object> changes = new HashMap<>();
 
-  /** The changes of {@link #lastWrite}, until it has ended. */
-  private Map<OwnedKey, byte[]> writtenChanges = Map.of();
+  /** The changes of {@link #lastWrite}, until it has ended. Each is a {@code byte[]}. */
+  private Map<OwnedKey, Object> writtenChanges = Map.of();
 
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
@@ -120,6 +120,11 @@ final class WriteBuffer {
     putValue(owner, key, DELETED);
   }
 
+  /** Deletes a {@code key} that gets a value only once, so that the table often never has it. */
+  void deleteUniqueValue(int owner, Key key) {
+    changes.compute(new OwnedKey(owner, key), (_, value) -> value == null || isDeletion(value) ? DELETED : null);
+  }
+
   /** It is not atomic with the other changes. The table with the lowest code goes first. */
   void deleteOwner(int owner) {
     waitForWrite();
@@ -136,23 +141,24 @@ final class WriteBuffer {
   /** Waits for the last write, and starts the next. */
   void startWrite() {
     waitForWrite();
-    Map<OwnedKey, byte[]> encodedChanges = HashMap.newHashMap(changes.size());
-    changes.forEach(
-        (name, value) ->
-            encodedChanges.put(
-                name, value instanceof byte[] bytes ? bytes : Json.encodeValue(value)));
+    Map<OwnedKey, Object> encodedChanges = changes;
+    encodedChanges.replaceAll((_, value) -> value instanceof byte[] ? value : Json.encodeValue(value));
     writtenChanges = encodedChanges;
-    changes = new HashMap<>();
+    changes = HashMap.newHashMap(encodedChanges.size());
     lastWrite = CompletableFuture.runAsync(() -> writeChanges(encodedChanges), writer);
   }
 
-  private void writeChanges(Map<OwnedKey, byte[]> encodedChanges) {
+  private static boolean isDeletion(Object value) {
+    return value instanceof byte[] bytes && bytes.length == 0;
+  }
+
+  private void writeChanges(Map<OwnedKey, Object> encodedChanges) {
     table.writeEntries(
         encodedChanges.entrySet().stream()
             .map(
                 change ->
                     Map.entry(
-                        encodeKey(change.getKey().owner, change.getKey().key), change.getValue()))
+                        encodeKey(change.getKey().owner, change.getKey().key), (byte[]) change.getValue()))
             .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
             .toList());
   }

@@ -1,5 +1,6 @@
 package dev.novara.gateway.orders;
 
+import dev.novara.gateway.session.UtcTimestamps;
 import dev.novara.client.EventKind;
 import dev.novara.client.RequestType;
 import dev.novara.protocol.ControlKind;
@@ -208,7 +209,7 @@ public final class Reports {
   }
 
   private static Message createEmptyMessage(String messageType) {
-    var message = new Message();
+    Message message = UtcTimestamps.createMessage();
     message.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
     message.getHeader().setString(MsgType.FIELD, messageType);
     return message;
@@ -222,8 +223,8 @@ public final class Reports {
     }
     message.setString(OrderID.FIELD, orderId == 0 ? NO_ORDER_ID : Long.toString(orderId));
     Instant time = Instant.EPOCH.plus(stamp.timeMicros, ChronoUnit.MICROS);
-    message.setUtcTimeStamp(
-        TransactTime.FIELD, LocalDateTime.ofInstant(time, ZoneOffset.UTC), true);
+    message.setString(
+        TransactTime.FIELD, UtcTimestamps.formatMillis(LocalDateTime.ofInstant(time, ZoneOffset.UTC)));
     return message;
   }
 }

@@ -76,7 +76,8 @@ public final class ResultHandler {
         applyResult(step, request, result, stamp);
       }
     }
-    if (isLastPart && !step.isOrderResting && result.getRejectReason() == RejectReason.NONE) {
+    boolean isCancel = request != null && request.isCancel();
+    if (isLastPart && !isCancel && !step.isOrderResting && result.getRejectReason() == RejectReason.NONE) {
       Order order = findRestingOrder(result.id());
       if (order != null) {
         removeQuantity(

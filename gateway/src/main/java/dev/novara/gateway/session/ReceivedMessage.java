@@ -1,5 +1,6 @@
 package dev.novara.gateway.session;
 
+import java.time.LocalDateTime;
 import java.text.ParsePosition;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
@@ -48,6 +49,12 @@ public final class ReceivedMessage extends Message {
       }
       super.setField(field);
     }
+
+@Override
+    public LocalDateTime getUtcTimeStamp(int tag) throws FieldNotFound {
+      LocalDateTime time = UtcTimestamps.parseTime(getString(tag));
+      return time == null ? super.getUtcTimeStamp(tag) : time;
+    }
   }
 
   public ReceivedMessage(String text, DataDictionary dictionary) throws InvalidMessage {
@@ -71,6 +78,12 @@ public final class ReceivedMessage extends Message {
     checkDataLengths(trailer);
   }
 
+@Override
+    public LocalDateTime getUtcTimeStamp(int tag) throws FieldNotFound {
+      LocalDateTime time = UtcTimestamps.parseTime(getString(tag));
+      return time == null ? super.getUtcTimeStamp(tag) : time;
+    }
+
   @Override
   protected Header newHeader() {
     return new RecordingHeader();
@@ -80,7 +93,8 @@ public final class ReceivedMessage extends Message {
     for (var iterator = fields.iterator(); iterator.hasNext(); ) {
       if (iterator.next() instanceof StringField field
           && dictionary.getFieldType(field.getTag()) == FieldType.UTCTIMESTAMP
-          && !field.getValue().isEmpty()) {
+          && !field.getValue().isEmpty()
+ && UtcTimestamps.parseTime(field.getValue()) == null) {
         normalizeTimestamp(field);
       }
     }

@@ -32,6 +32,9 @@ public final class Store {
   /** The changes of the commits that are not final, with the newest first. */
   private final ArrayDeque<Map<Key, byte[]>> openChanges = new ArrayDeque<>();
 
+  /** The last key that had no value, until the next commit. A new ClOrdID is looked up twice. */
+  private @Nullable Key absentKey;
+
   /** A stored number. */
   public final class Counter {
     private final String name;
@@ -79,6 +82,9 @@ public final class Store {
     if (change != null) {
       return change.map(type::cast).orElse(null);
     }
+    if (key.equals(absentKey)) {
+      return null;
+    }
     for (Map<Key, byte[]> commitChanges : openChanges) {
       byte[] bytes = commitChanges.get(key);
       if (bytes != null) {
@@ -86,6 +92,7 @@ public final class Store {
       }
     }
     byte[] bytes = finalState.findBytes(key);
+    absentKey = bytes == null ? key : null;
     return bytes == null ? null : Json.decodeValue(bytes, type);
   }
 
@@ -124,6 +131,7 @@ public final class Store {
         (key, value) ->
             encodedChanges.put(key, value.map(Json::encodeValue).orElse(Commit.DELETED)));
     changes = new HashMap<>();
+    absentKey = null;
     openChanges.addFirst(encodedChanges);
     return encodedChanges;
   }

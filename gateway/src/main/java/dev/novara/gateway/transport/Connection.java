@@ -119,16 +119,19 @@ public final class Connection implements Responder {
   public Runnable prepareFlush() {
     // No flush follows a disconnection, so it wakes the reading thread.
     boolean isLast = isDisconnected;
-    int permitCount = isLast ? 1 : processedInputCount;
+    if (!isLast) {
+      // The limit on open commits bounds the input that is processed and not final.
+      inputPermits.release(processedInputCount);
+    }
     byte[] bytes = removeStagedOutput();
     processedInputCount = 0;
     return () -> {
-      isInputRefused |= isLast;
-      inputPermits.release(permitCount);
       if (bytes.length > 0) {
         outputQueue.add(bytes);
       }
       if (isLast) {
+        isInputRefused = true;
+        inputPermits.release();
         outputQueue.add(END_OF_OUTPUT);
         CompletableFuture.delayedExecutor(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .execute(this::abort);
