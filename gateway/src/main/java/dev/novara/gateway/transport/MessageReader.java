@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.DataDictionary;
 import quickfix.InvalidMessage;
@@ -21,11 +20,12 @@ public final class MessageReader {
   static final int MAX_BODY_BYTES = 4096;
 
   private static final DataDictionary DICTIONARY = Dictionaries.loadWithUserTags();
-  private static final String PREFIX = "8=FIX";
-  private static final Pattern BEGIN_FIELD = Pattern.compile("8=FIXT?\\.[0-9]\\.[0-9]\u0001");
-  private static final Pattern LENGTH_FIELD = Pattern.compile("9=[0-9]{1,9}\u0001");
+  private static final char SEPARATOR = 1;
+  private static final int MAX_LENGTH_DIGITS = 9;
   private static final int MAX_FIELD_BYTES = "9=123456789\u0001".length();
   private static final int TRAILER_BYTES = "10=000\u0001".length();
+
+  private static final String END_OF_INPUT_TEXT = "the peer closed the connection";
 
   private MessageReader() {}
 
@@ -36,20 +36,25 @@ public final class MessageReader {
    * @throws EOFException if {@code input} ends first
    */
   public static @Nullable Message readMessage(InputStream input) throws IOException {
-    input.mark(PREFIX.length() + 2 * MAX_FIELD_BYTES);
-    String beginString =
-        readText(input, PREFIX.length()).equals(PREFIX) ? PREFIX + readField(input) : "";
-    String lengthField = BEGIN_FIELD.matcher(beginString).matches() ? readField(input) : "";
-    if (!LENGTH_FIELD.matcher(lengthField).matches()) {
+    var text = new StringBuilder();
+    input.mark(3 * MAX_FIELD_BYTES);
+    int bodyBytes = tryReadBeginString(input, text) ? readBodyLength(input, text) : -1;
+    if (bodyBytes < 0) {
       input.reset();
       input.skipNBytes(1);
       return null;
     }
-    int bodyBytes = Integer.parseInt(lengthField, 2, lengthField.length() - 1, 10);
     if (bodyBytes > MAX_BODY_BYTES) {
       throw new ProtocolException("BodyLength(9) must be at most " + MAX_BODY_BYTES);
     }
-    return parseMessage(beginString + lengthField + readText(input, bodyBytes) + readField(input));
+    byte[] body = new byte[bodyBytes];
+    if (input.readNBytes(body, 0, bodyBytes) < bodyBytes) {
+      throw new EOFException(END_OF_INPUT_TEXT);
+    }
+    text.ensureCapacity(text.length() + bodyBytes + TRAILER_BYTES);
+    text.append(new String(body, ISO_8859_1));
+    for (int count = 0; count < MAX_FIELD_BYTES && readChar(input, text) != SEPARATOR; count++) {}
+    return parseMessage(text.toString());
   }
 
   /** Returns null if {@code text} has an invalid syntax, field order or CheckSum(10). */
@@ -72,20 +77,53 @@ public final class MessageReader {
     return text.endsWith(String.format(Locale.ROOT, "10=%03d\u0001", MessageUtils.checksum(text)));
   }
 
-  /** Reads up to and including the next delimiter, or else {@link #MAX_FIELD_BYTES}. */
-  private static String readField(InputStream input) throws IOException {
-    var field = new StringBuilder(readText(input, 1));
-    while (field.length() < MAX_FIELD_BYTES && field.charAt(field.length() - 1) != '\u0001') {
-      field.append(readText(input, 1));
+  /** Reads a field such as {@code 8=FIX.4.4} or {@code 8=FIXT.1.1}. */
+  private static boolean tryReadBeginString(InputStream input, StringBuilder text) throws IOException {
+    if (!tryReadPattern(input, text, "8=FIX")) {
+      return false;
     }
-    return field.toString();
+    char value = readChar(input, text);
+    return (value == 'T' ? readChar(input, text) : value) == '.'
+        && tryReadPattern(input, text, "0.0\u0001");
   }
 
-  private static String readText(InputStream input, int byteCount) throws IOException {
-    byte[] bytes = input.readNBytes(byteCount);
-    if (bytes.length < byteCount) {
-      throw new EOFException("the peer closed the connection");
+  /** Returns the value of the field BodyLength(9), or -1 if another text follows. */
+  private static int readBodyLength(InputStream input, StringBuilder text) throws IOException {
+    if (!tryReadPattern(input, text, "9=0")) {
+      return -1;
     }
-    return new String(bytes, ISO_8859_1);
+    int startIndex = text.length() - 1;
+    for (int digitCount = 1; digitCount <= MAX_LENGTH_DIGITS; digitCount++) {
+      char value = readChar(input, text);
+      if (!isDigit(value)) {
+        return value == SEPARATOR ? Integer.parseInt(text, startIndex, text.length() - 1, 10) : -1;
+      }
+    }
+    return -1;
+  }
+
+  /** A 0 in {@code pattern} stands for any digit. It stops at the first mismatch. */
+  private static boolean tryReadPattern(InputStream input, StringBuilder text, String pattern) throws IOException {
+    for (int index = 0; index < pattern.length(); index++) {
+      char value = readChar(input, text);
+      if (pattern.charAt(index) == '0' ? !isDigit(value) : value != pattern.charAt(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isDigit(char value) {
+    return value >= '0' && value <= '9';
+  }
+
+  /** Appends the next byte to {@code text}, and returns it. */
+  private static char readChar(InputStream input, StringBuilder text) throws IOException {
+    int value = input.read();
+    if (value < 0) {
+      throw new EOFException(END_OF_INPUT_TEXT);
+    }
+    text.append((char) value);
+    return (char) value;
   }
 }
