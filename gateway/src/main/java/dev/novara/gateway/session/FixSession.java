@@ -182,8 +182,7 @@ public final class FixSession {
   /** Sends {@code report} after all earlier ones, as soon as the firm can take it. */
   public void sendReport(Message report) {
     if (canSendAtOnce()) {
-      store.addSentReport(report);
-      session.send(report);
+      store.addSentReport(report, session::send);
     } else {
       store.addUnsentReport(report);
     }

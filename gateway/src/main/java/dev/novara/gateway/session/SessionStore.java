@@ -1,5 +1,7 @@
 package dev.novara.gateway.session;
 
+import java.util.Objects;
+import java.util.function.Consumer;
 import dev.novara.gateway.orders.Reports;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
@@ -68,6 +70,8 @@ public final class SessionStore implements MessageStore {
 
   private final Counter requiredResetFlag;
 
+  private @Nullable String lastSentText;
+
   public SessionStore(Store store) {
     this.store = store;
 
@@ -118,7 +122,11 @@ public final class SessionStore implements MessageStore {
 
   /** Queues a report. It has no sequence number yet, so a sequence reset keeps it. */
   void addUnsentReport(Message report) {
-    store.putValue(Table.UNSENT_MESSAGE, endUnsentIndex.getAndIncrement(), report.toString());
+    addReportText(report.toString());
+  }
+
+  private void addReportText(String text) {
+    store.putValue(Table.UNSENT_MESSAGE, endUnsentIndex.getAndIncrement(), text);
     // These deletions outpace the additions, and need no transaction of their own.
     for (int count = 0;
         count < 2 && firstStoredIndex.getValue() < firstUnconfirmedIndex.getValue();
@@ -127,10 +135,15 @@ public final class SessionStore implements MessageStore {
     }
   }
 
-  /** Keeps a report that is being sent while no other is unsent. */
-  void addSentReport(Message report) {
+  /**
+   * Passes {@code report} to {@code sender} while no other is unsent, and keeps it. It keeps the
+   * sent text, whose header a repetition replaces, because two equal texts compress to one.
+   */
+  void addSentReport(Message report, Consumer<Message> sender) {
+    lastSentText = null;
+    sender.accept(report);
     if (isRepeatable(report)) {
-      addUnsentReport(report);
+      addReportText(Objects.requireNonNullElseGet(lastSentText, report::toString));
       firstUnsentIndex.getAndIncrement();
     }
   }
@@ -195,6 +208,7 @@ public final class SessionStore implements MessageStore {
 
   @Override
   public boolean set(int sequenceNumber, String message) {
+    lastSentText = message;
     if (isResendable(message)) {
       store.putValue(Table.RETAINED_MESSAGE, getRingIndex(sequenceNumber), message);
     } else {

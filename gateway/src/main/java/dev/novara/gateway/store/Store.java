@@ -1,5 +1,6 @@
 package dev.novara.gateway.store;
 
+import java.util.IdentityHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,9 +128,11 @@ public final class Store {
   /** Ends the transaction, and returns its changes as {@link Commit#changes} has them. */
   public Map<Key, byte[]> takeChanges() {
     Map<Key, byte[]> encodedChanges = HashMap.newHashMap(changes.size());
+    // A report is the value of two keys.
+    Map<Object, byte[]> encodedValues = new IdentityHashMap<>(changes.size());
     changes.forEach(
         (key, value) ->
-            encodedChanges.put(key, value.map(Json::encodeValue).orElse(Commit.DELETED)));
+            encodedChanges.put(key, value.isEmpty() ? Commit.DELETED : encodedValues.computeIfAbsent(value.get(), Json::encodeValue)));
     changes = new HashMap<>();
     absentKey = null;
     openChanges.addFirst(encodedChanges);
