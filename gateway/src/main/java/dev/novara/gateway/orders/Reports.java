@@ -1,5 +1,6 @@
 package dev.novara.gateway.orders;
 
+import dev.novara.gateway.session.OutgoingMessage;
 import dev.novara.gateway.session.UtcTimestamps;
 import dev.novara.client.EventKind;
 import dev.novara.client.RequestType;
@@ -209,7 +210,7 @@ public final class Reports {
   }
 
   private static Message createEmptyMessage(String messageType) {
-    Message message = UtcTimestamps.createMessage();
+    var message = new OutgoingMessage();
     message.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
     message.getHeader().setString(MsgType.FIELD, messageType);
     return message;

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import org.jspecify.annotations.Nullable;
-import quickfix.Message;
 import quickfix.UtcTimestampPrecision;
 import quickfix.field.converter.UtcTimestampConverter;
 
@@ -23,34 +22,6 @@ public final class UtcTimestamps {
   private static final int MAX_YEAR = 9999;
 
   private UtcTimestamps() {}
-
-  /** A message whose SendingTime is formatted by this class. */
-  private static final class OutgoingMessage extends Message {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    protected Header newHeader() {
-      return new OutgoingHeader();
-    }
-  }
-
-  private static final class OutgoingHeader extends Message.Header {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public void setUtcTimeStamp(int tag, LocalDateTime time, UtcTimestampPrecision precision) {
-      if (precision == UtcTimestampPrecision.MILLIS) {
-        setString(tag, formatMillis(time));
-      } else {
-        super.setUtcTimeStamp(tag, time, precision);
-      }
-    }
-  }
-
-  /** Returns an empty message, whose SendingTime a session sets faster than that of another. */
-  public static Message createMessage() {
-    return new OutgoingMessage();
-  }
 
   /** Returns null if {@code text} is malformed or out of range, or has year 0 or a leap second. */
   static @Nullable LocalDateTime parseTime(String text) {

@@ -1,5 +1,6 @@
 package dev.novara.gateway.session;
 
+import quickfix.field.SendingTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.LocalDateTime;
@@ -31,6 +32,15 @@ final class UtcTimestampsTest {
             .isEqualTo(UtcTimestampConverter.convertToLocalDateTime(text));
       }
     }
+  }
+
+  /** A provisional notice is cloned. */
+  @Test
+  void anOutgoingMessageKeepsItsSendingTimeInAClone() {
+    var message = new OutgoingMessage();
+    var time = LocalDateTime.of(2027, 1, 2, 3, 4, 5, 6_000_000);
+    message.getHeader().setUtcTimeStamp(SendingTime.FIELD, time, UtcTimestampPrecision.MILLIS);
+    assertThat(message.clone().toString()).contains("52=20270102-03:04:05.006\u0001");
   }
 
   @ParameterizedTest
