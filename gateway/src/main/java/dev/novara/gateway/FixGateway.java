@@ -13,6 +13,7 @@ import dev.novara.gateway.owner.SessionAgent;
 import dev.novara.gateway.owner.SessionContext;
 import dev.novara.gateway.transport.FixAcceptor;
 import dev.novara.gateway.transport.SharedFiles;
+import dev.novara.gateway.warmup.GatewayWarmUp;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
@@ -21,6 +22,7 @@ import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.IdleMode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -116,6 +118,12 @@ final class FixGateway implements AutoCloseable {
                 (firm, minStep) -> getAgent(firm).postTickSizeQuery(firm, minStep)));
     for (SessionAgent agent : Set.copyOf(agentsByLane.values())) {
       threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
+    }
+    if (config.idleMode() == IdleMode.SPIN) {
+      Thread.ofPlatform()
+          .name("gateway-warm-up")
+          .daemon()
+          .start(() -> GatewayWarmUp.runWarmUp(files, gateway.directory()));
     }
     if (Files.notExists(ImportAgent.getStoreDirectory(gateway))) {
       acceptor.start();

@@ -129,7 +129,8 @@ public final class CacheDirectory implements AutoCloseable {
     @Override
     public void writeEntries(List<Map.Entry<byte[], byte[]>> entries) {
       Transaction transaction = environment.beginTransaction(null, null);
-      try (Cursor cursor = database.openCursor(transaction, new CursorConfig().setNonSticky(true))) {
+      try (Cursor cursor =
+          database.openCursor(transaction, new CursorConfig().setNonSticky(true))) {
         for (var entry : entries) {
           var key = new DatabaseEntry(entry.getKey());
           if (entry.getValue().length > 0) {

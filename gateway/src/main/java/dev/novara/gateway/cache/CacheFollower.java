@@ -28,7 +28,9 @@ public final class CacheFollower implements AutoCloseable {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   public interface Listener {
-    /** Returns the commit of {@code firm} that this thread has encoded as {@code records}, or null. */
+    /**
+     * Returns the commit of {@code firm} that this thread has encoded as {@code records}, or null.
+     */
     @Nullable Commit findOwnCommit(int firm, List<byte[]> records);
 
     /** The cache of {@code firm} has applied {@code commit}, and nothing after it. */
@@ -207,7 +209,8 @@ public final class CacheFollower implements AutoCloseable {
         continue;
       }
       int number = entry.firm();
-      Commit commit = firm.addRecord(entry.step(), entry.record(), records -> decodeCommit(number, records));
+      Commit commit =
+          firm.addRecord(entry.step(), entry.record(), records -> decodeCommit(number, records));
       if (commit != null) {
         listener.onCommit(number, commit);
       }

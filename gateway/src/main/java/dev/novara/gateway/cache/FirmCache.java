@@ -1,6 +1,5 @@
 package dev.novara.gateway.cache;
 
-import java.util.function.Function;
 import dev.novara.gateway.orders.CancelCause;
 import dev.novara.gateway.orders.FinalStep;
 import dev.novara.gateway.store.Commit;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +128,8 @@ public final class FirmCache implements Store.FinalState {
    * Takes a gateway record of {@code step}, and returns the commit that it completes, if any.
    * {@code decoder} gets all records of that commit.
    */
-  public @Nullable Commit addRecord(long step, byte[] record, Function<List<byte[]>, Commit> decoder) {
+  public @Nullable Commit addRecord(
+      long step, byte[] record, Function<List<byte[]>, Commit> decoder) {
     if (!CommitCodec.isCommitRecord(record)) {
       return null;
     }

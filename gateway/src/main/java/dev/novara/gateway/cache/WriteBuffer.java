@@ -122,7 +122,9 @@ final class WriteBuffer {
 
   /** Deletes a {@code key} that gets a value only once, so that the table often never has it. */
   void deleteUniqueValue(int owner, Key key) {
-    changes.compute(new OwnedKey(owner, key), (_, value) -> value == null || isDeletion(value) ? DELETED : null);
+    changes.compute(
+        new OwnedKey(owner, key),
+        (_, value) -> value == null || isDeletion(value) ? DELETED : null);
   }
 
   /** It is not atomic with the other changes. The table with the lowest code goes first. */
@@ -142,7 +144,8 @@ final class WriteBuffer {
   void startWrite() {
     waitForWrite();
     Map<OwnedKey, Object> encodedChanges = changes;
-    encodedChanges.replaceAll((_, value) -> value instanceof byte[] ? value : Json.encodeValue(value));
+    encodedChanges.replaceAll(
+        (_, value) -> value instanceof byte[] ? value : Json.encodeValue(value));
     writtenChanges = encodedChanges;
     changes = HashMap.newHashMap(encodedChanges.size());
     lastWrite = CompletableFuture.runAsync(() -> writeChanges(encodedChanges), writer);
@@ -158,7 +161,8 @@ final class WriteBuffer {
             .map(
                 change ->
                     Map.entry(
-                        encodeKey(change.getKey().owner, change.getKey().key), (byte[]) change.getValue()))
+                        encodeKey(change.getKey().owner, change.getKey().key),
+                        (byte[]) change.getValue()))
             .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
             .toList());
   }

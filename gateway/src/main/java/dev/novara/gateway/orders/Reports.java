@@ -1,9 +1,9 @@
 package dev.novara.gateway.orders;
 
-import dev.novara.gateway.session.OutgoingMessage;
-import dev.novara.gateway.session.UtcTimestamps;
 import dev.novara.client.EventKind;
 import dev.novara.client.RequestType;
+import dev.novara.gateway.session.OutgoingMessage;
+import dev.novara.gateway.session.UtcTimestamps;
 import dev.novara.protocol.ControlKind;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -225,7 +225,8 @@ public final class Reports {
     message.setString(OrderID.FIELD, orderId == 0 ? NO_ORDER_ID : Long.toString(orderId));
     Instant time = Instant.EPOCH.plus(stamp.timeMicros, ChronoUnit.MICROS);
     message.setString(
-        TransactTime.FIELD, UtcTimestamps.formatMillis(LocalDateTime.ofInstant(time, ZoneOffset.UTC)));
+        TransactTime.FIELD,
+        UtcTimestamps.formatMillis(LocalDateTime.ofInstant(time, ZoneOffset.UTC)));
     return message;
   }
 }

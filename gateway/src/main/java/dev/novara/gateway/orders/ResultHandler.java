@@ -77,7 +77,10 @@ public final class ResultHandler {
       }
     }
     boolean isCancel = request != null && request.isCancel();
-    if (isLastPart && !isCancel && !step.isOrderResting && result.getRejectReason() == RejectReason.NONE) {
+    if (isLastPart
+        && !isCancel
+        && !step.isOrderResting
+        && result.getRejectReason() == RejectReason.NONE) {
       Order order = findRestingOrder(result.id());
       if (order != null) {
         removeQuantity(

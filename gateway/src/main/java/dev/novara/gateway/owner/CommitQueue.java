@@ -1,14 +1,14 @@
 package dev.novara.gateway.owner;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.orders.LaneRequest;
 import dev.novara.gateway.store.Commit;
 import dev.novara.gateway.store.CommitCodec;
 import dev.novara.gateway.store.Store;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An owner's commits that are not final. Each new binding gets all of them again. */
 final class CommitQueue {
@@ -19,7 +19,8 @@ final class CommitQueue {
    * @param endRequestId the ids of this commit's requests, and of earlier ones, are below it
    * @param releases what must not be seen before the commit is final
    */
-  private record OpenCommit(Commit content, List<byte[]> records, long endRequestId, List<Runnable> releases) {}
+  private record OpenCommit(
+      Commit content, List<byte[]> records, long endRequestId, List<Runnable> releases) {}
 
   private final Store store;
   private final long writerId;
@@ -55,7 +56,8 @@ final class CommitQueue {
   /** Commits the store's changes. {@code reportedStep} is as in {@link Commit}. */
   void addCommit(long reportedStep, long endRequestId) {
     var commit = new Commit(nextIndex++, writerId, reportedStep, 0, store.takeChanges());
-    commits.add(new OpenCommit(commit, codec.encodeCommit(commit), endRequestId, new ArrayList<>()));
+    commits.add(
+        new OpenCommit(commit, codec.encodeCommit(commit), endRequestId, new ArrayList<>()));
   }
 
   /** Runs {@code release} once all commits are final. */

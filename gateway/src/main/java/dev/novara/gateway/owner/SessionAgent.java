@@ -1,6 +1,5 @@
 package dev.novara.gateway.owner;
 
-import org.jspecify.annotations.Nullable;
 import dev.novara.cluster.launch.CounterNames;
 import dev.novara.gateway.cache.CacheFollower;
 import dev.novara.gateway.cache.LaneCache;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.status.AtomicCounter;
+import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 
 /**

@@ -1,7 +1,7 @@
 package dev.novara.gateway.session;
 
-import java.time.LocalDateTime;
 import java.text.ParsePosition;
+import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
@@ -50,7 +50,7 @@ public final class ReceivedMessage extends Message {
       super.setField(field);
     }
 
-@Override
+    @Override
     public LocalDateTime getUtcTimeStamp(int tag) throws FieldNotFound {
       LocalDateTime time = UtcTimestamps.parseTime(getString(tag));
       return time == null ? super.getUtcTimeStamp(tag) : time;
@@ -78,11 +78,11 @@ public final class ReceivedMessage extends Message {
     checkDataLengths(trailer);
   }
 
-@Override
-    public LocalDateTime getUtcTimeStamp(int tag) throws FieldNotFound {
-      LocalDateTime time = UtcTimestamps.parseTime(getString(tag));
-      return time == null ? super.getUtcTimeStamp(tag) : time;
-    }
+  @Override
+  public LocalDateTime getUtcTimeStamp(int tag) throws FieldNotFound {
+    LocalDateTime time = UtcTimestamps.parseTime(getString(tag));
+    return time == null ? super.getUtcTimeStamp(tag) : time;
+  }
 
   @Override
   protected Header newHeader() {
@@ -94,7 +94,7 @@ public final class ReceivedMessage extends Message {
       if (iterator.next() instanceof StringField field
           && dictionary.getFieldType(field.getTag()) == FieldType.UTCTIMESTAMP
           && !field.getValue().isEmpty()
- && UtcTimestamps.parseTime(field.getValue()) == null) {
+          && UtcTimestamps.parseTime(field.getValue()) == null) {
         normalizeTimestamp(field);
       }
     }

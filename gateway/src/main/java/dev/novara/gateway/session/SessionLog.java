@@ -4,7 +4,10 @@ import java.lang.System.Logger.Level;
 import quickfix.Log;
 
 /** Logs the first errors of each connection, without the messages that they quote. */
-final class SessionLog implements Log {
+public final class SessionLog implements Log {
+  /** While it is bound, the thread's sessions are those of no firm, and log nothing. */
+  public static final ScopedValue<Boolean> IS_MUTED = ScopedValue.newInstance();
+
   private static final System.Logger LOGGER = System.getLogger(SessionLog.class.getName());
   private static final int MAX_ERROR_COUNT = 20;
 
@@ -16,7 +19,9 @@ final class SessionLog implements Log {
   }
 
   void logInfo(String text) {
-    LOGGER.log(Level.INFO, name + " " + text);
+    if (!IS_MUTED.isBound()) {
+      LOGGER.log(Level.INFO, name + " " + text);
+    }
   }
 
   void resetErrorCount() {
@@ -26,7 +31,7 @@ final class SessionLog implements Log {
   /** A quoted message can hold a password, so {@code text} ends before its first field. */
   @Override
   public void onErrorEvent(String text) {
-    if (errorCount < MAX_ERROR_COUNT) {
+    if (errorCount < MAX_ERROR_COUNT && !IS_MUTED.isBound()) {
       errorCount++;
       String summary = text.replaceFirst("(?s)(: *)?([0-9]+=[^=\u0001]*)?\u0001.*", "");
       LOGGER.log(Level.WARNING, name + ": " + summary.replaceAll("\\P{Print}", "|"));

@@ -1,7 +1,5 @@
 package dev.novara.gateway.session;
 
-import java.util.Objects;
-import java.util.function.Consumer;
 import dev.novara.gateway.orders.Reports;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
@@ -10,6 +8,8 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.InvalidMessage;

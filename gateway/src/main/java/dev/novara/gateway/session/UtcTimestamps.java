@@ -13,7 +13,9 @@ import quickfix.field.converter.UtcTimestampConverter;
  * QuickFIX/J uses the much slower {@link java.time.format.DateTimeFormatter}.
  */
 public final class UtcTimestamps {
-  /** A 0 stands for a digit. A value ends after the seconds, or after each third digit of the rest. */
+  /**
+   * A 0 stands for a digit. A value ends after the seconds, or after each third digit of the rest.
+   */
   private static final String PATTERN = "00000000-00:00:00.000000000000";
 
   private static final int SECONDS_LENGTH = 17;

@@ -1,9 +1,9 @@
 package dev.novara.gateway.store;
 
-import java.util.IdentityHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -132,7 +132,11 @@ public final class Store {
     Map<Object, byte[]> encodedValues = new IdentityHashMap<>(changes.size());
     changes.forEach(
         (key, value) ->
-            encodedChanges.put(key, value.isEmpty() ? Commit.DELETED : encodedValues.computeIfAbsent(value.get(), Json::encodeValue)));
+            encodedChanges.put(
+                key,
+                value.isEmpty()
+                    ? Commit.DELETED
+                    : encodedValues.computeIfAbsent(value.get(), Json::encodeValue)));
     changes = new HashMap<>();
     absentKey = null;
     openChanges.addFirst(encodedChanges);

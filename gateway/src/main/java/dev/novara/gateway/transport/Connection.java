@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -34,7 +35,7 @@ public final class Connection implements Responder {
   private static final byte[] END_OF_OUTPUT = {};
 
   private final Socket tcpSocket;
-  private final SSLSocket tlsSocket;
+  private final @Nullable SSLSocket tlsSocket;
   private final Semaphore inputPermits = new Semaphore(MAX_QUEUED_INPUT_COUNT);
   private final BlockingQueue<byte[]> outputQueue = new LinkedBlockingQueue<>();
   private final AtomicInteger backlogBytes = new AtomicInteger();
@@ -43,7 +44,8 @@ public final class Connection implements Responder {
   private boolean isDisconnected;
   private volatile boolean isInputRefused;
 
-  public Connection(Socket tcpSocket, SSLSocket tlsSocket) {
+  /** Without a {@code tlsSocket}, the caller takes the output from {@link #pollOutput}. */
+  public Connection(Socket tcpSocket, @Nullable SSLSocket tlsSocket) {
     this.tcpSocket = tcpSocket;
     this.tlsSocket = tlsSocket;
   }
@@ -156,12 +158,13 @@ public final class Connection implements Responder {
 
   /** Writes the released output until the connection ends. */
   void runWriter() {
+    SSLSocket socket = Objects.requireNonNull(tlsSocket);
     try {
       for (byte[] bytes = outputQueue.take(); bytes.length > 0; bytes = outputQueue.take()) {
-        tlsSocket.getOutputStream().write(bytes);
+        socket.getOutputStream().write(bytes);
         backlogBytes.addAndGet(-bytes.length);
       }
-      tlsSocket.shutdownOutput();
+      socket.shutdownOutput();
     } catch (IOException | InterruptedException _) {
       // The reading thread then fails too, and reports the end of the connection.
       abort();

@@ -78,7 +78,8 @@ public final class MessageReader {
   }
 
   /** Reads a field such as {@code 8=FIX.4.4} or {@code 8=FIXT.1.1}. */
-  private static boolean tryReadBeginString(InputStream input, StringBuilder text) throws IOException {
+  private static boolean tryReadBeginString(InputStream input, StringBuilder text)
+      throws IOException {
     if (!tryReadPattern(input, text, "8=FIX")) {
       return false;
     }
@@ -103,7 +104,8 @@ public final class MessageReader {
   }
 
   /** A 0 in {@code pattern} stands for any digit. It stops at the first mismatch. */
-  private static boolean tryReadPattern(InputStream input, StringBuilder text, String pattern) throws IOException {
+  private static boolean tryReadPattern(InputStream input, StringBuilder text, String pattern)
+      throws IOException {
     for (int index = 0; index < pattern.length(); index++) {
       char value = readChar(input, text);
       if (pattern.charAt(index) == '0' ? !isDigit(value) : value != pattern.charAt(index)) {

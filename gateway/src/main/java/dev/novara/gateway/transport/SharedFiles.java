@@ -15,7 +15,7 @@ import javax.net.ssl.SSLContext;
  * The certificate and the passwords that are valid at every gateway: those of gateway 0. A gateway
  * that has its own, as each had up to release 0.5.0, keeps them.
  */
-public record SharedFiles(SSLContext tlsContext, Passwords passwords) {
+public record SharedFiles(Path certificateFile, SSLContext tlsContext, Passwords passwords) {
   /** Only the host of gateway 0 creates missing files, so that no two hosts have different ones. */
   public static SharedFiles load(ClusterConfig config, int gatewayIndex) throws IOException {
     ClusterConfig.Gateway own = config.gateways().get(gatewayIndex);
@@ -23,14 +23,15 @@ public record SharedFiles(SSLContext tlsContext, Passwords passwords) {
         gatewayIndex > 0 && Files.isDirectory(own.directory().resolve("passwords"));
     ClusterConfig.Gateway first = hasOwnFiles ? own : config.gateways().getFirst();
     Path directory = first.directory();
+    Path certificateFile = directory.resolve("tls.crt");
     var passwords = new Passwords(directory.resolve("passwords"));
     if (!own.host().equals(first.host())) {
-      if (Files.notExists(directory.resolve("tls.crt"))) {
+      if (Files.notExists(certificateFile)) {
         throw new NovaraException(
             "copy tls.crt, tls.key and passwords from %s on %s, where gateway 0 creates them"
                 .formatted(directory, first.host()));
       }
-      return new SharedFiles(TlsFiles.loadContext(directory), passwords);
+      return new SharedFiles(certificateFile, TlsFiles.loadContext(directory), passwords);
     }
     PrivateDirectories.createConfidentialDirectory(directory.resolve("passwords"));
     // Gateways of one host start at the same time.
@@ -49,7 +50,7 @@ public record SharedFiles(SSLContext tlsContext, Passwords passwords) {
           Stream.concat(Stream.of(own), config.gateways().stream())
               .map(ClusterConfig.Gateway::host)
               .toArray(String[]::new);
-      return new SharedFiles(TlsFiles.loadContext(directory, hosts), passwords);
+      return new SharedFiles(certificateFile, TlsFiles.loadContext(directory, hosts), passwords);
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.novara.gateway.session;
 
-import quickfix.field.SendingTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.LocalDateTime;
@@ -11,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.FieldConvertError;
 import quickfix.UtcTimestampPrecision;
+import quickfix.field.SendingTime;
 import quickfix.field.converter.UtcTimestampConverter;
 
 final class UtcTimestampsTest {
