@@ -129,7 +129,7 @@ public final class Store {
   public Map<Key, byte[]> takeChanges() {
     Map<Key, byte[]> encodedChanges = HashMap.newHashMap(changes.size());
     // A report is the value of two keys.
-    Map<Object, byte[]> encodedValues = new IdentityHashMap<>(changes.size());
+    var encodedValues = new IdentityHashMap<Object, byte[]>(changes.size());
     changes.forEach(
         (key, value) ->
             encodedChanges.put(
