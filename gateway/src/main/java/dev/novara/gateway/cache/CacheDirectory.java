@@ -76,6 +76,8 @@ public final class CacheDirectory implements AutoCloseable {
     config.setCacheSize(MEMORY_BYTES).setCacheMode(CacheMode.EVICT_LN);
     config.setDurability(Durability.COMMIT_NO_SYNC);
     config.setLockTimeout(LOCK_TIMEOUT_MINUTES, TimeUnit.MINUTES);
+    // Each session thread has a writer, and one table of locks would serialize them.
+    config.setConfigParam(EnvironmentConfig.LOCK_N_LOCK_TABLES, "61");
     config.setConfigParam(EnvironmentConfig.STATS_COLLECT, "false");
     config.setConfigParam(EnvironmentConfig.FREE_DISK, Long.toString(64L << 20));
     config.setConfigParam(EnvironmentConfig.LOG_FLUSH_NO_SYNC_INTERVAL, "100 ms");

@@ -76,7 +76,6 @@ public final class ResultHandler {
         applyResult(step, request, result, stamp);
       }
     }
-    boolean isCancel = request != null && request.isCancel();
     if (isLastPart
         && !isCancel
         && !step.isOrderResting

@@ -13,22 +13,18 @@ import java.nio.file.Path;
  */
 public final class GatewayWarmUp {
   private static final System.Logger LOGGER = System.getLogger(GatewayWarmUp.class.getName());
-  private static final int CONNECTION_COUNT = 300;
-  private static final int SESSION_ROUND_COUNT = 40;
+  private static final int CONNECTION_COUNT = 200;
+  private static final int SESSION_ROUND_COUNT = 20;
 
   private GatewayWarmUp() {}
 
   /** The gateway serves its firms meanwhile, and also if this fails. */
   public static void runWarmUp(SharedFiles files, Path gatewayDirectory) {
     try {
-      ScopedValue.where(SessionLog.IS_MUTED, true)
-          .call(
-              () ->
-                  FixWarmUp.runSessions(gatewayDirectory.resolve("warm-up"), SESSION_ROUND_COUNT));
       TlsWarmUp.runConnections(
-          files.tlsContext(),
-          GatewayConnector.createContext(files.certificateFile()),
-          CONNECTION_COUNT);
+          files.tlsContext(), GatewayConnector.createContext(files.certificateFile()), CONNECTION_COUNT);
+      ScopedValue.where(SessionLog.IS_MUTED, true)
+          .call(() -> FixWarmUp.runSessions(gatewayDirectory.resolve("warm-up"), SESSION_ROUND_COUNT));
       LOGGER.log(Level.INFO, "the warm-up has ended");
     } catch (IOException | RuntimeException exception) {
       LOGGER.log(Level.WARNING, "the warm-up has failed: " + exception);
