@@ -276,7 +276,7 @@ final class FirmTest {
     subject.firm.session.connect(
         second, Logon.parse(createReceivedMessage("35=A 34=1 49=FIRM1 98=0 108=30"), 0));
     second.prepareFlush().run();
-    assertThat(second.acquireInputPermit()).isFalse();
+    assertThat(second.hasInputPermit()).isFalse();
   }
 
   @Test

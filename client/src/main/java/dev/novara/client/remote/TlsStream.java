@@ -1,5 +1,6 @@
 package dev.novara.client.remote;
 
+import org.agrona.CloseHelper;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_TASK;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_WRAP;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING;
@@ -15,7 +16,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 
-/** TLS 1.3 on a socket. It blocks exactly if the socket does. */
+/** TLS on a socket. It blocks exactly if the socket does. */
 public final class TlsStream implements ByteStream {
   private final SocketChannel socket;
   private final SSLEngine engine;
@@ -34,16 +35,28 @@ public final class TlsStream implements ByteStream {
     output = ByteBuffer.allocate(input.capacity()).flip();
   }
 
-  /** Runs the handshake on {@code socket}, which must block. */
+  /** Runs the handshake of TLS 1.3 on {@code socket}, which must block. */
   public static TlsStream runHandshake(SocketChannel socket, SSLEngine engine) throws IOException {
+    return runHandshake(socket, engine, "TLSv1.3");
+  }
+
+  /** Runs the handshake of one of {@code protocols} on {@code socket}, which must block. */
+  public static TlsStream runHandshake(SocketChannel socket, SSLEngine engine, String... protocols)
+      throws IOException {
     socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    engine.setEnabledProtocols(protocols);
     engine.beginHandshake();
     var stream = new TlsStream(socket, engine);
-    while (stream.advanceHandshake()) {
-      if (!stream.unwrapRecord(stream.noBytes)) {
-        stream.readSocket();
+    try {
+      while (stream.advanceHandshake()) {
+        if (!stream.unwrapRecord(stream.noBytes)) {
+          stream.readSocket();
+        }
       }
+    } catch (SSLException exception) {
+      // The alert tells the peer the cause.
+      CloseHelper.quietClose(stream::shutDownOutput);
+      throw exception;
     }
     return stream;
   }
@@ -66,6 +79,20 @@ public final class TlsStream implements ByteStream {
         return true;
       }
       wrapRecord(source);
+    }
+    return false;
+  }
+
+  /** Sends the last alert, and ends the output. Returns false if it must be called again. */
+  public boolean shutDownOutput() throws IOException {
+    engine.closeOutbound();
+    while (flushOutput()) {
+      int byteCount = engine.isOutboundDone() ? 0 : engine.wrap(noBytes, output.clear()).bytesProduced();
+      output.position(0).limit(byteCount);
+      if (byteCount == 0) {
+        socket.shutdownOutput();
+        return true;
+      }
     }
     return false;
   }
@@ -125,7 +152,8 @@ public final class TlsStream implements ByteStream {
   private void wrapRecord(ByteBuffer source) throws IOException {
     SSLEngineResult result = engine.wrap(source, output.clear());
     output.flip();
-    if (result.getStatus() != SSLEngineResult.Status.OK) {
+    if (result.getStatus() != SSLEngineResult.Status.OK
+        || (source.hasRemaining() && result.bytesProduced() == 0)) {
       throw new SSLException("cannot encrypt a TLS record: " + result.getStatus());
     }
   }

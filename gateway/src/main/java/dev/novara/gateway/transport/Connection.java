@@ -1,24 +1,21 @@
 package dev.novara.gateway.transport;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.IOException;
 import java.net.Socket;
 import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.SSLSocket;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import quickfix.Responder;
 
 /**
- * The output side of a firm's TLS connection. What a session sends is staged until its commit is
- * final, and is then written by the connection's own thread.
+ * A firm's connection as its session sees it. What a session sends is staged until its commit is
+ * final, and is then written by a {@link SocketAgent}.
  */
 public final class Connection implements Responder {
   /** How many received messages can await the session thread. It bounds one firm's share. */
@@ -35,27 +32,34 @@ public final class Connection implements Responder {
   private static final byte[] END_OF_OUTPUT = {};
 
   private final Socket tcpSocket;
-  private final @Nullable SSLSocket tlsSocket;
-  private final Semaphore inputPermits = new Semaphore(MAX_QUEUED_INPUT_COUNT);
-  private final BlockingQueue<byte[]> outputQueue = new LinkedBlockingQueue<>();
+  private final Runnable wakeUp;
+  private final AtomicInteger inputPermitCount = new AtomicInteger(MAX_QUEUED_INPUT_COUNT);
+  private final Queue<byte[]> outputQueue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger backlogBytes = new AtomicInteger();
   private final StringBuilder stagedOutput = new StringBuilder();
   private int processedInputCount;
   private boolean isDisconnected;
   private volatile boolean isInputRefused;
 
-  /** Without a {@code tlsSocket}, the caller takes the output from {@link #pollOutput}. */
-  public Connection(Socket tcpSocket, @Nullable SSLSocket tlsSocket) {
+  /** Any thread calls {@code wakeUp} when there is output, a permit again, or an end. */
+  public Connection(Socket tcpSocket, @Nullable Runnable wakeUp) {
     this.tcpSocket = tcpSocket;
-    this.tlsSocket = tlsSocket;
+    this.wakeUp = Objects.requireNonNullElse(wakeUp, () -> {});
   }
 
-  /** Blocks the reading thread until it may queue one more message, or returns false for ever. */
-  public boolean acquireInputPermit() {
-    if (!isInputRefused) {
-      inputPermits.acquireUninterruptibly();
-    }
-    return !isInputRefused;
+  /** Returns whether the reading thread may queue one more message. */
+  public boolean hasInputPermit() {
+    return !isInputRefused && inputPermitCount.get() > 0;
+  }
+
+  /** Needs {@link #hasInputPermit}. */
+  void takeInputPermit() {
+    inputPermitCount.decrementAndGet();
+  }
+
+  /** Returns whether no permit will follow. */
+  boolean isInputRefused() {
+    return isInputRefused;
   }
 
   /** Counts a message whose permit the next flush returns. */
@@ -83,7 +87,7 @@ public final class Connection implements Responder {
     prepareFlush().run();
   }
 
-  /** Removes the next released output, for a caller that replaces the writing thread. */
+  /** Removes the next released output. An empty one is the end. */
   public byte @Nullable [] pollOutput() {
     byte[] bytes = outputQueue.poll();
     backlogBytes.addAndGet(bytes == null ? 0 : -bytes.length);
@@ -119,11 +123,10 @@ public final class Connection implements Responder {
    * Takes the staged output, and returns what releases it. Any thread runs that after the commit.
    */
   public Runnable prepareFlush() {
-    // No flush follows a disconnection, so it wakes the reading thread.
     boolean isLast = isDisconnected;
-    if (!isLast) {
-      // The limit on open commits bounds the input that is processed and not final.
-      inputPermits.release(processedInputCount);
+    // The limit on open commits bounds the input that is processed and not final.
+    if (!isLast && processedInputCount > 0 && inputPermitCount.getAndAdd(processedInputCount) == 0) {
+      wakeUp.run();
     }
     byte[] bytes = removeStagedOutput();
     processedInputCount = 0;
@@ -133,10 +136,12 @@ public final class Connection implements Responder {
       }
       if (isLast) {
         isInputRefused = true;
-        inputPermits.release();
         outputQueue.add(END_OF_OUTPUT);
         CompletableFuture.delayedExecutor(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .execute(this::abort);
+      }
+      if (bytes.length > 0 || isLast) {
+        wakeUp.run();
       }
     };
   }
@@ -154,20 +159,6 @@ public final class Connection implements Responder {
   /** Closes the socket without blocking. Any thread may call it. */
   public void abort() {
     CloseHelper.quietClose(tcpSocket);
-  }
-
-  /** Writes the released output until the connection ends. */
-  void runWriter() {
-    SSLSocket socket = Objects.requireNonNull(tlsSocket);
-    try {
-      for (byte[] bytes = outputQueue.take(); bytes.length > 0; bytes = outputQueue.take()) {
-        socket.getOutputStream().write(bytes);
-        backlogBytes.addAndGet(-bytes.length);
-      }
-      socket.shutdownOutput();
-    } catch (IOException | InterruptedException _) {
-      // The reading thread then fails too, and reports the end of the connection.
-      abort();
-    }
+    wakeUp.run();
   }
 }

@@ -1,12 +1,16 @@
 package dev.novara.gateway.transport;
 
+import javax.net.ssl.SSLEngine;
+import dev.novara.client.remote.TlsStream;
+import org.agrona.concurrent.NoOpIdleStrategy;
+import java.util.ArrayList;
+import java.util.List;
+import dev.novara.platform.thread.CpuAffinity;
+import dev.novara.platform.thread.AgentThreads;
 import dev.novara.protocol.Limits;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Map;
@@ -17,19 +21,19 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
 import quickfix.Message;
 
 /**
- * Accepts TLS connections, each with a reading and a writing thread. It authenticates a Logon
- * before a session sees it, because QuickFIX/J acts on ResetSeqNumFlag before it calls the
- * application.
+ * Accepts TLS connections, and passes each to a {@link SocketAgent} after its Logon. It
+ * authenticates that before a session sees it, because QuickFIX/J acts on ResetSeqNumFlag before it
+ * calls the application.
  */
 public final class FixAcceptor implements AutoCloseable {
   /** One of them is the session. The others are being refused or closed. */
   private static final int MAX_CONNECTIONS_PER_FIRM = 8;
 
-  private static final long DISCARD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int CPUS_PER_THREAD = 4;
+  private static final int MAX_THREAD_COUNT = 4;
 
   private static final Duration LOGOUT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -40,6 +44,8 @@ public final class FixAcceptor implements AutoCloseable {
   private final int laneCount;
   private final LogonListener listener;
   private final Map<Connection, Logon> logons = new ConcurrentHashMap<>();
+  private final AgentThreads threads = new AgentThreads();
+  private final List<SocketAgent> agents = new ArrayList<>();
 
   public FixAcceptor(
       InetSocketAddress address,
@@ -47,13 +53,18 @@ public final class FixAcceptor implements AutoCloseable {
       Passwords passwords,
       Map<Integer, ? extends SessionHandler> agentsByLane,
       int laneCount,
-      SessionHandler dropCopies) {
+      SessionHandler dropCopies) throws IOException {
     this.tlsContext = tlsContext;
     this.passwords = passwords;
     this.agentsByLane = agentsByLane;
     this.laneCount = laneCount;
     this.dropCopies = dropCopies;
     listener = new LogonListener(address);
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / CPUS_PER_THREAD, 1, MAX_THREAD_COUNT);
+    for (int index = 0; index < threadCount; index++) {
+      agents.add(new SocketAgent());
+      threads.start(agents.getLast(), NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
+    }
   }
 
   /** Until this call, connections wait in the port's backlog. */
@@ -76,6 +87,7 @@ public final class FixAcceptor implements AutoCloseable {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }
     logons.keySet().forEach(Connection::abort);
+    threads.close();
   }
 
   private void checkPasswords() {
@@ -119,63 +131,64 @@ public final class FixAcceptor implements AutoCloseable {
   }
 
   private void serveSocket(SocketChannel channel, Future<?> logonTimeout) throws IOException {
-    try (Socket socket = channel.socket()) {
-      socket.setTcpNoDelay(true);
-      var tlsSocket = (SSLSocket) tlsContext.getSocketFactory().createSocket(socket, null, true);
-      var input = new BufferedInputStream(tlsSocket.getInputStream());
-      Message message = MessageReader.readMessage(input);
-      if (message == null) {
-        throw new ProtocolException("the first message is garbled");
-      }
-      Logon logon = Logon.parse(message, System.nanoTime());
-      checkPassword(logon);
-      logonTimeout.cancel(false);
-      var connection = new Connection(socket, tlsSocket);
-      addConnection(connection, logon);
-      listener.keepOpen(channel);
-      serveSession(connection, logon, input);
+    SSLEngine engine = tlsContext.createSSLEngine();
+    engine.setUseClientMode(false);
+    TlsStream stream = TlsStream.runHandshake(channel, engine, "TLSv1.3", "TLSv1.2");
+    var input = new MessageInput(stream);
+    Message message = input.waitForMessage();
+    if (message == null) {
+      throw new ProtocolException("the first message is garbled");
     }
-  }
-
-  private void serveSession(Connection connection, Logon logon, InputStream input) {
+    Logon logon = Logon.parse(message, System.nanoTime());
+    checkPassword(logon);
+    logonTimeout.cancel(false);
+    channel.configureBlocking(false);
     SessionHandler sessions =
         logon.isDropCopy()
             ? dropCopies
             : Objects.requireNonNull(agentsByLane.get(logon.firm() % laneCount));
-    String reason = "the reading thread failed";
-    Thread writer = Thread.startVirtualThread(connection::runWriter);
+    var socket =
+        new SessionSocket(
+            channel.socket(),
+            stream,
+            input,
+            agents.get(logon.firm() % agents.size()),
+            new InputListener(logon.firm(), sessions));
+    addConnection(socket.connection, logon);
+    listener.keepOpen(channel);
     try {
-      sessions.postConnect(connection, logon);
-      for (boolean hasWarned = false; ; ) {
-        Message message = MessageReader.readMessage(input);
-        if (message != null) {
-          if (!connection.acquireInputPermit()) {
-            discardInput(input);
-          }
-          sessions.postMessage(logon.firm(), connection, message);
-        } else if (hasWarned) {
-          // No permit limits garbled input, and nothing preempts a virtual thread.
-          LockSupport.parkNanos(1);
-        } else {
-          hasWarned = true;
-          listener.logWarning("ignoring garbled input of firm " + logon.firm());
-        }
-      }
-    } catch (IOException exception) {
-      reason = String.valueOf(exception.getMessage());
+      sessions.postConnect(socket.connection, logon);
+    } catch (RuntimeException exception) {
+      socket.connection.abort();
+      throw exception;
     } finally {
-      // The socket is closed next, and an owner that ends may never release the last output.
-      writer.interrupt();
-      logons.remove(connection);
-      sessions.postEndOfInput(logon.firm(), connection, reason);
+      socket.start();
     }
   }
 
-  /** Reads slowly until an exception. A close with unread input could destroy the last output. */
-  private static void discardInput(InputStream input) throws IOException {
-    while (true) {
-      input.skipNBytes(MessageReader.MAX_BODY_BYTES);
-      LockSupport.parkNanos(DISCARD_INTERVAL_NANOS);
+  private final class InputListener implements SessionSocket.Listener {
+    private final int firm;
+    private final SessionHandler sessions;
+
+    InputListener(int firm, SessionHandler sessions) {
+      this.firm = firm;
+      this.sessions = sessions;
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      sessions.postMessage(firm, connection, message);
+    }
+
+    @Override
+    public void onGarbledInput() {
+      listener.logWarning("ignoring garbled input of firm " + firm);
+    }
+
+    @Override
+    public void onEnd(Connection connection, String reason) {
+      logons.remove(connection);
+      sessions.postEndOfInput(firm, connection, reason);
     }
   }
 }

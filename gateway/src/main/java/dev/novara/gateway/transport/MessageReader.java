@@ -23,6 +23,10 @@ public final class MessageReader {
   private static final char SEPARATOR = 1;
   private static final int MAX_LENGTH_DIGITS = 9;
   private static final int MAX_FIELD_BYTES = "9=123456789\u0001".length();
+
+  /** BeginString, BodyLength and CheckSum surround the body. */
+  static final int MAX_MESSAGE_BYTES = MAX_BODY_BYTES + 3 * MAX_FIELD_BYTES;
+
   private static final int TRAILER_BYTES = "10=000\u0001".length();
 
   private static final String END_OF_INPUT_TEXT = "the peer closed the connection";
