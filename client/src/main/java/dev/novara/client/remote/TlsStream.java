@@ -1,6 +1,5 @@
 package dev.novara.client.remote;
 
-import org.agrona.CloseHelper;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_TASK;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_WRAP;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING;
@@ -15,6 +14,7 @@ import java.nio.channels.SocketChannel;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
+import org.agrona.CloseHelper;
 
 /** TLS on a socket. It blocks exactly if the socket does. */
 public final class TlsStream implements ByteStream {
@@ -87,7 +87,8 @@ public final class TlsStream implements ByteStream {
   public boolean shutDownOutput() throws IOException {
     engine.closeOutbound();
     while (flushOutput()) {
-      int byteCount = engine.isOutboundDone() ? 0 : engine.wrap(noBytes, output.clear()).bytesProduced();
+      int byteCount =
+          engine.isOutboundDone() ? 0 : engine.wrap(noBytes, output.clear()).bytesProduced();
       output.position(0).limit(byteCount);
       if (byteCount == 0) {
         socket.shutdownOutput();

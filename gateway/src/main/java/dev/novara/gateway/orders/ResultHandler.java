@@ -2,6 +2,7 @@ package dev.novara.gateway.orders;
 
 import dev.novara.client.EventKind;
 import dev.novara.client.RejectReason;
+import dev.novara.client.RequestType;
 import dev.novara.gateway.orders.Command.Kind;
 import dev.novara.gateway.orders.FinalStep.Event;
 import dev.novara.gateway.orders.FinalStep.Result;
@@ -76,12 +77,11 @@ public final class ResultHandler {
         applyResult(step, request, result, stamp);
       }
     }
-    if (isLastPart
-        && !isCancel
-        && !step.isOrderResting
-        && result.getRejectReason() == RejectReason.NONE) {
-      Order order = findRestingOrder(result.id());
-      if (order != null) {
+    if (isLastPart && !step.isOrderResting && result.getRejectReason() == RejectReason.NONE) {
+      // Only a replacement of the gateway can have another program's step that enters an order.
+      boolean isOwnStep = request != null && request.type() != RequestType.REPLACE;
+      Order order = isOwnStep ? orders.findOpenOrder(result.id()) : findRestingOrder(result.id());
+      if (order != null && order.isAccepted) {
         removeQuantity(
             order, order.quantity, CancelCause.UNFILLED_REMAINDER, createStamp(step, 0, 'R'));
       }

@@ -1,12 +1,12 @@
 package dev.novara.gateway.transport;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.net.Socket;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.CloseHelper;
@@ -125,7 +125,9 @@ public final class Connection implements Responder {
   public Runnable prepareFlush() {
     boolean isLast = isDisconnected;
     // The limit on open commits bounds the input that is processed and not final.
-    if (!isLast && processedInputCount > 0 && inputPermitCount.getAndAdd(processedInputCount) == 0) {
+    if (!isLast
+        && processedInputCount > 0
+        && inputPermitCount.getAndAdd(processedInputCount) == 0) {
       wakeUp.run();
     }
     byte[] bytes = removeStagedOutput();

@@ -1,18 +1,16 @@
 package dev.novara.gateway.transport;
 
-import javax.net.ssl.SSLEngine;
 import dev.novara.client.remote.TlsStream;
-import org.agrona.concurrent.NoOpIdleStrategy;
-import java.util.ArrayList;
-import java.util.List;
-import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.Limits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +19,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.agrona.concurrent.NoOpIdleStrategy;
 import quickfix.Message;
 
 /**
@@ -53,14 +53,17 @@ public final class FixAcceptor implements AutoCloseable {
       Passwords passwords,
       Map<Integer, ? extends SessionHandler> agentsByLane,
       int laneCount,
-      SessionHandler dropCopies) throws IOException {
+      SessionHandler dropCopies)
+      throws IOException {
     this.tlsContext = tlsContext;
     this.passwords = passwords;
     this.agentsByLane = agentsByLane;
     this.laneCount = laneCount;
     this.dropCopies = dropCopies;
     listener = new LogonListener(address);
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / CPUS_PER_THREAD, 1, MAX_THREAD_COUNT);
+    int threadCount =
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() / CPUS_PER_THREAD, 1, MAX_THREAD_COUNT);
     for (int index = 0; index < threadCount; index++) {
       agents.add(new SocketAgent());
       threads.start(agents.getLast(), NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);

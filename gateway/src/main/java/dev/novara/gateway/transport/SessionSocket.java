@@ -87,7 +87,8 @@ final class SessionSocket {
     } catch (IOException | RuntimeException exception) {
       isEnded = true;
       connection.abort();
-      listener.onEnd(connection, Objects.requireNonNullElse(exception.getMessage(), exception.toString()));
+      listener.onEnd(
+          connection, Objects.requireNonNullElse(exception.getMessage(), exception.toString()));
       return false;
     }
   }

@@ -22,9 +22,13 @@ public final class GatewayWarmUp {
   public static void runWarmUp(SharedFiles files, Path gatewayDirectory) {
     try {
       TlsWarmUp.runConnections(
-          files.tlsContext(), GatewayConnector.createContext(files.certificateFile()), CONNECTION_COUNT);
+          files.tlsContext(),
+          GatewayConnector.createContext(files.certificateFile()),
+          CONNECTION_COUNT);
       ScopedValue.where(SessionLog.IS_MUTED, true)
-          .call(() -> FixWarmUp.runSessions(gatewayDirectory.resolve("warm-up"), SESSION_ROUND_COUNT));
+          .call(
+              () ->
+                  FixWarmUp.runSessions(gatewayDirectory.resolve("warm-up"), SESSION_ROUND_COUNT));
       LOGGER.log(Level.INFO, "the warm-up has ended");
     } catch (IOException | RuntimeException exception) {
       LOGGER.log(Level.WARNING, "the warm-up has failed: " + exception);
