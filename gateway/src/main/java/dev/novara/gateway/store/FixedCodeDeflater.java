@@ -119,7 +119,7 @@ final class FixedCodeDeflater {
   }
 
   private int computeHash(int position) {
-    return (int) INTS.get(window, position) * 0x9E3779B1 >>> (Integer.SIZE - HASH_BITS);
+    return ((int) INTS.get(window, position) * 0x9E3779B1) >>> (Integer.SIZE - HASH_BITS);
   }
 
   /** It also stores the incomplete last byte, which the next call overwrites. */
