@@ -403,6 +403,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A replacement of an order of release 0.2.0 did not decide its expiry](upgraded-day-order-survives-close.md)
 - [A FIX day order of release 0.2.0 traded after the close](upgraded-day-order-trades-next-day.md)
 - [A remote client reported a restore that had not happened](abandoned-bind-discards-epochs.md)
+- [A backlog of gateway records makes every order of its session BUSY (open)](record-backlog-starves-orders.md)
 
 ## Keys and grants
 
