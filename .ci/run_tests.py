@@ -25,7 +25,7 @@ SLOW_MODULES = {"cli", "gateway", "bench", "simulator", "distribution"}
 # This class starts a spinning cluster, which needs the CPUs for itself.
 EXCLUSIVE_CLASS = "dev.novara.distribution.ArchiveTest"
 # A cluster test starts about ten JVMs, which mostly sleep. With fewer CPUs each, the workers only wait for one.
-CPUS_PER_WORKER = 3
+CPUS_PER_WORKER = 4
 SHARD_SECONDS = 100
 JVM_TIMEOUT_SECONDS = 1800
 

@@ -38,10 +38,9 @@ New tests brought CI back to 792 s. These changes were made on a host whose load
 
 | Change | Expected gain |
 |---|---|
-| One worker for three CPUs instead of four, so ten instead of eight on 32 CPUs | Up to a fifth of the pool's time |
 | The short audit runs beside the linted build | The shorter of the two, about a minute |
 | Only `ArchiveTest` runs alone, instead of its whole module | A few seconds |
 | The slow classes of the gateways and the simulator start early | A shorter tail |
 
-Not adopted: the audit in the pool, because it would then share its CPUs with the simulator's threads. The first compiler alone for the tests' commands cut one `novara controls` from 2.4 to 1.6 CPU seconds, in one run,
+Not adopted: ten workers instead of eight, which could save a fifth of the pool's time, because no run showed that the cluster tests tolerate that load. Nor the audit in the pool, because it would then share its CPUs with the simulator's threads. The first compiler alone for the tests' commands cut one `novara controls` from 2.4 to 1.6 CPU seconds, in one run,
 but on 32 CPUs the second compiler runs on CPUs that are idle.
