@@ -24,6 +24,9 @@ final class RoundPlanner {
 
   private static final float MAX_TAKER_COST = 16;
 
+  /** Without takers, the share would decay into subnormal numbers, whose arithmetic is slow. */
+  private static final float MIN_TAKER_SHARE = 1f / 4096;
+
   private static final int MIN_STEP_CAPACITY = 4;
 
   private static final int MIN_LOSSLESS_CAPACITY = 12;
@@ -54,8 +57,8 @@ final class RoundPlanner {
   /** A longer time between two rounds is a sleep or a stall, whatever the bound. */
   private static final int MAX_FINISH_NANOS = 8000;
 
-  /** A list exceeds the capacity, for expired requests and for rounds with few takers. */
-  private static final int MAX_SURPLUS_COUNT = 16;
+  /** About this many listed requests of a long round have expired. */
+  private static final int MAX_EXPIRED_COUNT = 12;
 
   /** The window is computed again after this many rounds, a power of two. */
   private static final int WINDOW_UPDATE_ROUNDS = 4;
@@ -171,8 +174,8 @@ final class RoundPlanner {
   /** Returns how many requests to read at a cutoff of {@code ageNanos}. Some will have expired. */
   int getListCapacity(long ageNanos) {
     int capacity = Math.round(getStepCapacity(ageNanos + (long) loadNanos) * requestsPerStep);
-    int surplusCount = isLossless ? 0 : Math.min(capacity / 2, MAX_SURPLUS_COUNT);
-    return Math.max(MIN_LIST_CAPACITY, capacity + surplusCount);
+    int expiredCount = isLossless ? 0 : Math.min(capacity / 4, MAX_EXPIRED_COUNT);
+    return Math.max(MIN_LIST_CAPACITY, capacity + expiredCount);
   }
 
   /** Returns how many further steps of the capacity a taker uses. */
@@ -288,9 +291,8 @@ final class RoundPlanner {
    */
   private void updateTakerCost(float errorSteps, int stepCount, int takerCount) {
     float excessCount = takerCount - takerShare * stepCount;
-    // The constant keeps a share without takers from decaying into slow subnormal numbers.
-    takerShare =
-        Math.min(takerShare + (excessCount + 1f / 1024) / (64 * (stepCount + meanSize)), 1);
+    takerShare += excessCount / (64 * (stepCount + meanSize));
+    takerShare = Math.clamp(takerShare, MIN_TAKER_SHARE, 1);
     takerCost += errorSteps * excessCount / (128 * (4 + excessCount * excessCount));
     takerCost = Math.clamp(takerCost, 0, MAX_TAKER_COST);
   }

@@ -81,6 +81,18 @@ final class RoundPlannerTest {
     assertThat(planner.getTakerCost()).isEqualTo(2);
   }
 
+  @Test
+  void roundsWithoutStepsLeaveTheShareOfTakersUnchanged() {
+    var planner = new RoundPlanner(RoundTiming.forBound(20_000));
+    recordRounds(planner, 40, 0.03, 9);
+
+    for (int round = 0; round < 1_000_000; round++) {
+      planner.recordCosts(700, 16 * STEP_NANOS, 0, 0, true);
+    }
+
+    assertThat(planner.getListCapacity(0)).isGreaterThan(planner.getStepCapacity(0) / 2);
+  }
+
   /** Each round takes the time of 16 steps, of its own, and of {@code takerCost} for each taker. */
   private static void recordRounds(
       RoundPlanner planner, int stepCount, double takerShare, double takerCost) {
