@@ -114,6 +114,10 @@ final class FillCheck {
     }
     long keyBits = totals.readTotals(makerSide, height * DIGIT_BITS, firstKey, lastKey);
     long sufficientQuantity = excludesOwnOrders ? Long.MAX_VALUE : requiredQuantity;
+    if (rangeQuantity + totals.getSum() < sufficientQuantity) {
+      rangeQuantity += totals.getSum();
+      return 1 + Long.bitCount(keyBits) / TOTALS_PER_WORK_UNIT;
+    }
     int readCount = 0;
     long quantity = rangeQuantity;
     for (; keyBits != 0 && quantity < sufficientQuantity; keyBits &= keyBits - 1) {

@@ -125,7 +125,9 @@ final class Maintenance {
       prefetcher.runPrefetchPass(OrderTable.runSurvivorListingPass(base, survivorBytes, oldBytes));
       totalBytes += oldBytes + survivorBytes / 2;
       // Stores to these lines would fill the store buffer, and overlap fewer misses than loads do.
-      prefetcher.runPrefetchPass(runNeighborListingPass(base, oldBytes));
+      long neighborBytes = runNeighborListingPass(base, oldBytes);
+      prefetcher.runPrefetchPass(
+          OrderTable.runFreeNodeListingPass(base, survivorBytes, neighborBytes));
       runYoungUnlinkPass(base, tombstoneBytes - oldBytes);
       linker.promoteOrders(survivorBytes, scanEnd);
       runOldUnlinkPass(base, oldBytes);

@@ -16,7 +16,6 @@ import static dev.novara.book.Layout.ID_MULTIPLIER;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
 import static dev.novara.book.Layout.LISTED_BIT;
-import static dev.novara.book.Layout.NODE_BYTES;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
@@ -118,18 +117,25 @@ final class OrderTable {
       long order = getUnsignedInt(item, SURVIVOR_LIST);
       long bucket = computeHomeBucket(getLong(base, order + KEY), bucketCount);
       putInt(item, SURVIVOR_LIST + 4, bucket);
-      prefetchBytes = listBucket(base, bucket, prefetchBytes);
+      putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
+      prefetchBytes += Integer.BYTES;
     }
     return prefetchBytes;
   }
 
-  /** Appends a bucket and the nodes of its two likeliest records to the prefetch list. */
-  private static long listBucket(long base, long bucket, long prefetchBytes) {
-    long node = Orders.getNode(base, bucket);
-    putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
-    putInt(base, prefetchBytes + PREFETCH_LIST + 4, node);
-    putInt(base, prefetchBytes + PREFETCH_LIST + 8, node + 2 * NODE_BYTES - Integer.BYTES);
-    return prefetchBytes + 3 * Integer.BYTES;
+  /**
+   * Appends the node of each survivor's free record to the prefetch list, or the next bucket and
+   * its first node if there is none. Returns the list's size.
+   */
+  static long runFreeNodeListingPass(long base, long survivorBytes, long prefetchBytes) {
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      long bucket = getUnsignedInt(item, SURVIVOR_LIST + 4);
+      long order = bucket + findFreeSlot(base, bucket) * ORDER_BYTES;
+      Prefetcher.writeNode(base, order, prefetchBytes);
+      putInt(base, prefetchBytes + PREFETCH_LIST + 8, order);
+      prefetchBytes += 3 * Integer.BYTES;
+    }
+    return prefetchBytes;
   }
 
   /** Fills the first free record from the home {@code bucket} on. The caller links its node. */

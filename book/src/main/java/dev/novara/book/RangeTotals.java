@@ -21,8 +21,10 @@ final class RangeTotals {
   private final long base;
   private final long[] totals = new long[Long.SIZE];
 
-  /** A bit for each element of {@link #totals} that is not 0. */
+  /** A bit for each key with a quantity. The other elements of {@link #totals} are undefined. */
   private long keyBits;
+
+  private long sum;
 
   private int keyShift;
   private long minRank;
@@ -58,6 +60,11 @@ final class RangeTotals {
     return keyBits;
   }
 
+  /** Returns the quantity of all keys that were read. */
+  long getSum() {
+    return sum;
+  }
+
   /** Returns the quantity of the key with the low bits {@code index}. */
   long getTotal(int index) {
     return totals[index];
@@ -65,9 +72,8 @@ final class RangeTotals {
 
   /** Returns false if it would visit more than {@code maxEntryCount} entries. */
   private boolean tryAddRange(int maxInnerShift, int maxEntryCount) {
-    for (; keyBits != 0; keyBits &= keyBits - 1) {
-      totals[Long.numberOfTrailingZeros(keyBits)] = 0;
-    }
+    keyBits = 0;
+    sum = 0;
     innerTotalShift = maxInnerShift;
     remainingEntryCount = maxEntryCount;
     long differentBits = minRank ^ maxRank;
@@ -107,19 +113,7 @@ final class RangeTotals {
     int mask =
         getInt(base, PriceTrie.getHeader(base, page)) & -1 << firstDigit & ~(-2 << lastDigit);
     if (shift + 2 == innerTotalShift) {
-      // Four entries make up each key.
-      for (mask = (mask | mask >> 1 | mask >> 2 | mask >> 3) & 0x1111;
-          mask != 0;
-          mask &= mask - 1) {
-        long digit = Integer.numberOfTrailingZeros(mask);
-        long entry = page + digit * ENTRY_BYTES;
-        addQuantity(
-            pageRank + (digit << shift),
-            PriceTotals.getQuantity(base, entry)
-                + PriceTotals.getQuantity(base, entry + ENTRY_BYTES)
-                + PriceTotals.getQuantity(base, entry + 2 * ENTRY_BYTES)
-                + PriceTotals.getQuantity(base, entry + 3 * ENTRY_BYTES));
-      }
+      addQuads(page, (mask | mask >> 1 | mask >> 2 | mask >> 3) & 0x1111, shift, pageRank);
     } else if (shift == innerTotalShift) {
       remainingEntryCount -= Integer.bitCount(mask);
       for (; mask != 0; mask &= mask - 1) {
@@ -135,6 +129,21 @@ final class RangeTotals {
     }
   }
 
+  /** Adds the four entries from each digit of {@code mask} on, which make up one key. */
+  private void addQuads(long page, int mask, int shift, long pageRank) {
+    long base = this.base;
+    for (; mask != 0; mask &= mask - 1) {
+      long digit = Integer.numberOfTrailingZeros(mask);
+      long entry = page + digit * ENTRY_BYTES;
+      addQuantity(
+          pageRank + (digit << shift),
+          PriceTotals.getQuantity(base, entry)
+              + PriceTotals.getQuantity(base, entry + ENTRY_BYTES)
+              + PriceTotals.getQuantity(base, entry + 2 * ENTRY_BYTES)
+              + PriceTotals.getQuantity(base, entry + 3 * ENTRY_BYTES));
+    }
+  }
+
   private void addOrders(long leaf) {
     long node = getUnsignedInt(base, leaf + NEXT);
     for (; node != leaf; node = getUnsignedInt(base, node + NEXT)) {
@@ -147,7 +156,8 @@ final class RangeTotals {
 
   private void addQuantity(long rank, long quantity) {
     int index = (PriceTrie.toPrice((int) rank) >> keyShift) & (Long.SIZE - 1);
-    totals[index] += quantity;
+    totals[index] = (totals[index] & -(keyBits >>> index & 1)) + quantity;
+    sum += quantity;
     keyBits |= -quantity >>> 63 << index;
   }
 }
