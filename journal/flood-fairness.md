@@ -85,3 +85,31 @@ I expected quiet rounds to replace the flood's short rounds too. They lost there
 | With that, and quiet rounds after any that sheds by time | 7.5M/s, 5% | 6.5M/s, 14% |
 
 The second row is the commit `215a6be8`. The first flood test compared the lanes with the planner's estimate for short rounds, and did not detect the flood beside 5M/s: 43% BUSY.
+
+## What is fair in the open
+
+Whole runs on an Intel host apply 6-7.5M/s, so an equal share of the 49 lanes is 120,000-150,000/s. The quietest lanes of the open send 220,000-300,000/s. Even an exact max-min division would therefore answer about half of their requests BUSY,
+and 10% would take steps from lanes that get less. They got 58% at 30M/s offered, against 74% for all lanes.
+
+A larger budget for quiet rounds could still serve the lanes below an equal share. With a Zipf exponent of 1.6, 10 lanes sent under 80,000/s. Variants took turns of 67 ms in one whole run at 27M/s offered. It had 13% steal time,
+so both columns leave out the requests that freezes and the finality gate shed. The budget went to the quietest lanes first.
+
+| Quiet lanes may send this part of what is applied | Applied, of all requests | BUSY of those 10 lanes |
+|---|---|---|
+| A hundredth (kept) | 19-20% | 52% |
+| A thirtieth | 20% | 50% |
+| A twelfth | 19% | 47% |
+| A quarter | 18% | 33% |
+
+A quiet round takes 1.55 µs there for 4 steps, half as long as a full round of 17. The last row gives up a tenth of the goodput and is still far from 10%, so the budget stays.
+
+Cancels are 42% of the open, or 17M/s. That is over twice what is applied, so no order of selection can protect them there. In a flood, and in a burst on one lane, they do come first:
+
+| Beside 2M/s, on the same host | BUSY of all | Of cancels | Of quiet lanes |
+|---|---|---|---|
+| Four lanes flood with 17M/s together | 66% | 24% | 11% |
+| One lane floods | 37% | 20% | 13% |
+| One lane floods for 2 ms of every 20, which `LaneClassifier` does not detect | 28% | 25% | 11% |
+| The same with a [fixed cost of 4 steps](spare-capacity.md#the-fixed-cost-at-a-light-load) | 28% | 18% | 8% |
+
+Four flooding lanes beside 5M/s cost the quiet lanes 25%, because the others are then over half of what is applied, and it does not count as a flood.

@@ -74,3 +74,35 @@ Two tests force these cases. Both predicted none of 50 freezes before the change
 
 My first guess was that the two 10 ms timers drift through the tick and pull its series away. A replay of 30 s of stalls from each of 12 idle CPUs
 missed 0.7-0.9% of the freezes on every CPU, and no second had more than 42 misses, which were at the start.
+
+## Short ticks
+
+An Intel host reproduced the lost lock: one run of 0.5.0 had 112,500 late responses, and one of `b5364f78` had 18,700 at only 1-10M/s. Each guard logged its gaps and its intervals. That host has a tick of 1 ms, which stops a CPU for 3-5 µs at some times and for over 10 µs at others.
+Only stalls over 5 µs counted, so the series ended after a run of short ones, and the next long one found the lanes open. 92% of the late responses were in stalls without a closed interval.
+
+The two guards' gaps of two runs were replayed against variants. The measure is the share of the time in which a request would be accepted and then meet its deadline with both guards stalled. It overstates the late responses, because the round thread also answers.
+
+| Variant | Run 1, in a million | Run 2 | Closed |
+|---|---|---|---|
+| No forecast | 6,869 | 6,162 | 0 |
+| Stalls over 5 µs | 1,216 | 1,300 | 1.0-1.1% |
+| Over 3, 2 (kept) or 1 µs | 1,211 | 952 | 1.1% |
+| With that, closed until 5 µs after the start instead of 2.5 (kept) | 1,016 | 776 | 1.4% |
+| With that, a margin of 0.3 µs before it instead of 1 (0.5 is kept) | 1,018 | 779 | 1.3% |
+| A history of 256 stalls, a score of 64, or a tolerance of 1.5 µs | 1,011-1,017 | 776-777 | 1.4% |
+| Three stalls start a series | 996 | 765 | 1.5-1.6% |
+
+The longer interval is for clients that resume before the responders, while the cutoff is not yet old enough for them to refuse. That class had 748 late responses in one run before the change, and 14 in one after it.
+Refusals stayed at 0.8-0.9% on this host, where clients are mostly stopped then. On a Zen 3 host they rose from 0.3-0.7% to 0.6-0.9%.
+
+## A guard's own work
+
+The logs also showed a second gap of 1-3 µs directly after a third of the stalls. It was the forecast's own code, which is cold then, and which every guard ran at the same moment. The search for a series is now linear, and guard *n* evaluates a stall 10 (*n* + 1) µs after it.
+With both variants in turns, second gaps over 1 µs fell from 17-18% of the stalls to 2-3%.
+
+I expected that to remove many late responses, but it did not measurably: 222 against 209 in a million in one run at 10M/s, and 257 against 277 in another. It is kept because it removes a stall that the guards caused themselves.
+
+## What stands in the way
+
+After these changes, 87% of a run's 13,000 late responses were in stalls of 2-7 µs that stopped both guards at once and had no period. Such stalls came about 80 times a second while other programs loaded the host. Most count as `late_other`.
+No forecast can find them, and a margin that covers them would be the whole bound. **`late_other` is 100-200 in a million on this host, and the aim of 1 is missed.**

@@ -115,3 +115,41 @@ gave 1.5% instead of 4.6%. So scratch rounds now start only after 16 dry runs wi
 | 10,000 | 1.0% | 5.3% | 2.6% |
 | 100,000 | 0.9% | 3.9% | 1.3% |
 | 1,000,000 | 2.7% | 3.9% | 3.8% |
+
+## Idle work that delays a request
+
+That last combination was still worse than 0.5.0 at low rates. [A log of every duty cycle](spare-capacity.md#on-an-intel-host) showed why: a dry run took 2.3 µs and a scratch round 2.6 µs, and they started at a cutoff's age of 1.1-1.5 µs.
+A request that arrived just after their sweep had no time left. The first dry run after real steps was the slowest, because it also did the book's postponed maintenance before its commit.
+
+Variants took turns of 4 ms in whole runs. These are the BUSY shares without freezes, refusals and the finality gate, which add 1.3-2 points. The changes are cumulative:
+
+| Change | Intel: 1,000/s | 10,000/s | 100,000/s | 1M/s | AMD: 1,000/s | 10,000/s | 100,000/s | 1M/s |
+|---|---|---|---|---|---|---|---|---|
+| Before | 11.9% | 12.5% | 4.7% | 1.6% | 6.9% | 5.5% | 3.2%, 5.7% | 3.4% |
+| Two requests in a dry run or a scratch round, no dry run for 30 µs after a round, a cutoff of 0.4 µs before a scratch round, and a wider margin for stalls | 5.0% | 3.1% | 1.0% | 0.8% | 1.7% | 1.3% | 1.0%, 2.0% | 1.6% |
+| The maintenance in a duty cycle of its own, 1.5 µs after a round | 3.9% | 3.7% | 0.4% | 0.5% | 0.5% | 1.3% | 0.1%, 1.1% | 1.5% |
+| No scratch rounds (kept) | 0.0% | 0.5% | 0.3% | 0.6% | 1.1% | 0.4% | 0.2%, 0.7% | 1.2% |
+
+A cell at 1,000/s has only about 400 requests. Generating the made-up requests in an earlier duty cycle left 1.1-2.5% in the first two columns with scratch rounds. Without any dry runs, 7% of the requests at 1,000/s lost their round, so those stay.
+
+The scratch engine no longer showed a gain in a race either. These races were 2.5-10 ms apart, and the noise is 1-2 points:
+
+| Race | With scratch rounds | Without |
+|---|---|---|
+| Intel | 35% | 33% |
+| Intel, a price that does not drift | 6.1%, 6.8% | 6.0%, 7.1% |
+| AMD, two runs | 38%, 28% | 37%, 27% |
+
+It is therefore removed, for the second time, in `983f1a4c`. Its earlier gain was measured on Zen 5, in the rig, with a constant price.
+
+## A race is limited by its trades
+
+The table above also shows what is left. With a constant price, a race gets 6-7%. In `race.toml` the price drifts through a book that hardly changes, so 45% of a race's rounds trade. The time of a round did not fall from its second to its sixth in a race, so cold code is not the cause:
+
+| The book's time for 6-9 steps, median | No event | 1-2 events | 3-6 events |
+|---|---|---|---|
+| In a race | 700 ns | 1,170 ns | 1,570 ns |
+| At a steady 5M/s | 530 ns | 760 ns | 940 ns |
+
+A step of the race then costs about 190 ns, beside 1.2 µs for each round. Two rounds that fit the deadline apply about 2.7M/s, and the race sends 4M/s. So a third of it is shed whatever the planner does, and [its variants](spare-capacity.md#on-an-intel-host) confirmed that.
+**The aim of 5% needs cheaper trades with old makers.**

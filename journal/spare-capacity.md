@@ -78,3 +78,57 @@ Two alternating pairs on 20 CPUs of the development host, with 5 generator threa
 
 These runs had 2,200-2,400 late responses, against 80-530 for 0.5.0, and most were in stalls of all CPUs. I suspected the guard's new cutoff. But when both cutoffs took turns of 17 ms at 10M/s,
 the old and the new one had 10,681 and 9,985 late responses in one run, and 847 and 908 in another. The rise is not explained. Those runs also showed no gain in BUSY from the new cutoff.
+
+## On an Intel host
+
+The next figures are from whole runs on 20 CPUs of a shared Emerald Rapids host, with 5 generator threads. A throwaway build logged every duty cycle and every request, and variants took turns of 4 or 17 ms in a random order.
+These are the causes of BUSY in `b5364f78`, in percent of the requests, with 0.04% steal time:
+
+| Cause | 10,000/s | 100,000/s | 1M/s | 5M/s | 10M/s |
+|---|---|---|---|---|---|
+| Refused by the freeze forecast | 0.8 | 0.9 | 0.9 | 0.9 | 0.8 |
+| A host freeze | 0.5 | 0.6 | 0.6 | 0.5 | 0.4 |
+| The finality gate | 0.8 | 0 | 0 | 0 | 0 |
+| [A scratch round](race-after-idle.md#idle-work-that-delays-a-request) | 2.8 | 0 | 0 | 0 | 0 |
+| A dry run | 0.8 | 2.6 | 0.3 | 0.1 | 0 |
+| A lost round | 0.1 | 0.2 | 0.1 | 1.2 | 5.2 |
+| An unexpectedly long pause after a commit, mostly the book's maintenance | 0 | 0 | 0.7 | 1.7 | 3.1 |
+| The cutoff passed the sweep | 0 | 0 | 0 | 5.4 | 16.0 |
+| The round was full | 0 | 0 | 0 | 0.1 | 2.7 |
+| Other | 1.0 | 0 | 0 | 0.1 | 2.3 |
+
+The sampler of response times was a suspect at 100,000/s, but without idle work only 0.7 points were left beside the host's share.
+
+None of these changed BUSY by more than the noise, which was about 1 point at 5M/s and 2 at 10M/s, or the goodput in an overload:
+
+| Variant | What it did |
+|---|---|
+| The book reads the clock before each taker, and ends the batch at an age of 3.7 µs | At 10M/s, lost rounds cost 1.2 points instead of 4.2, and full ones 5.3 instead of 2.4. The late round has used its time either way. |
+| A work budget from the time that is left, at 170 ns for each unit | The same, half as strongly |
+| Maintenance preferably after a round that was shorter than the mean | 11.0-11.2% against 11.6% at 5M/s |
+| Maintenance after 2 batches, or after each | 8.0% and 8.9% against 8.9% at 5M/s. Each run has its own round of misses. |
+| A reserve of 600 or 900 ns | 2 points better in one run at 5M/s, and 1-3 worse in two others |
+| A capacity that ends 300-600 ns later at a low utilization | 2-3 points worse at 5M/s, and 7-9 in a race, all in lost rounds |
+| A cutoff that expects only half of the maintenance's time | The shedding moves to the next sweep. |
+
+Shedding before a sweep only from 700 ns over the planned age, instead of 425, is kept. It was not worse in any run, and the idle work needs it.
+
+### The fixed cost at a light load
+
+The planner took a batch's fixed cost for that of 16 steps, which fits an overload. A light load measures about 230 ns and 45 ns for each step, so the planner learned 17 ns for a step. The first rounds of a burst then took 2.5 times too many requests and lost.
+This is a burst of 20 µs at 100M/s on one lane, once a millisecond, beside 2M/s:
+
+| Fixed cost in steps | Requests in lost rounds | BUSY of cancels | Of quiet lanes | Of all | At a steady 5M/s; 10M/s |
+|---|---|---|---|---|---|
+| 16 | 16.8% | 34% | 14.5% | 39% | 10.0%; 32% |
+| 8 | 8.4% | 27% | 10.9% | 37% | 9.0%; 30% |
+| 4 | 3.0% | 20% | 8.2% | 38% | 10.6%; 34% |
+| 2 | 1.4% | 17% | 7.0% | 40% | 10.0%; 31% |
+
+A burst on all lanes had 21%, 9%, 3.5% and 1.8% in lost rounds. The fixed cost is now 4 steps plus half of the mean batch, and at most 16. In two runs with 6-9% steal time, that lowered the first column from 17% to 3.9% and from 11% to 4.8%,
+and the second by 10 points. It changed nothing at 40M/s. Halving the capacity beyond the usual batch did as well, but leaves the window's estimate wrong.
+
+### What stands in the way
+
+At 5M/s a round commits 1.0 µs after its sweep in the median, and the next sweep follows after 1.45 µs. That would lose nothing. But the 90th percentiles are 1.65 and 2.5 µs, and the 99th are 2.4 and 4.1 µs, of the 4.4 µs that two rounds may take together.
+The tails are takers and the book's maintenance. The variants above only moved BUSY between its causes. **3% at 5M/s and 8% at 10M/s need a shorter tail in the book,** and 1.4 points of them are the host's in any case.
