@@ -24,6 +24,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Hiding the round's cache misses](round-latency.md)
 - [Lane format 3 and its round](lane-format-3.md)
 - [The round outside the book](round-instructions.md)
+- [The round on an Intel CPU](round-on-intel.md)
 - [Who pays for an overload](flood-fairness.md)
 - [The first request after an idle spell](idle-caches.md)
 - [A race after a quiet spell](race-after-idle.md)
