@@ -220,7 +220,7 @@ final class LaneSweeper {
     rotation += GOLDEN_RATIO_INCREMENT;
     int firstLane = scaleFraction(rotation, laneCount);
     int count =
-        open.requestCount <= maxCount + (maxCount >= 8 && maxCount < 976 ? 24 : 0)
+        open.requestCount <= maxCount
             ? listLanes(open.lanes, firstLane)
             : listShares(maxCount, firstLane);
     limitedCount = open.requestCount - count;
