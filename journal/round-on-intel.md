@@ -5,7 +5,7 @@
 All [earlier tuning](round-instructions.md) was on AMD CPUs, and left the round at 1.0-1.3 times release 0.5.0, where the target is 2. With a bound of 20 µs the target is 3.
 The question was whether another CPU shows a large cost that AMD hides, and how much of the bound a round leaves unused.
 
-**The targets are still missed. Of about 30 variants, one gained 2% on Intel and nothing on Zen 3, and none gained more than 2.3% on either.**
+**The targets are still missed. The best of about 30 variants gained 2% on Intel, and nothing on Zen 3.**
 
 ## Method
 
@@ -67,7 +67,7 @@ Separate builds took turns too, `7f00588c` and `c7d35f8b`. Three copies of each 
 | **The allowance is read while the tails are loaded** | 0 to +0.9% | -0.3 to +0.4% |
 | **The book's commit follows the planner's update** | -0.4 to +1.0% | +0.1 to +0.3% |
 | A list of 1.5 times the capacity (in `c7d35f8b`, removed by `5029e4fd`) | -0.4 to +0.6% | -0.3% |
-| No equal shares until the open requests exceed the list by 12; by 24. It weakens the fairness between lanes. | +1.4%; +2.3% | |
+| No equal shares until the open requests exceed the list by 12; by 24. It weakens the fairness between lanes. The commit "List up to 24 excess requests without equal shares" has it. | +1.4%; +2.3% | |
 | A second commit between the selection and the slots' loads, whenever the cutoff is older than planned | +0.8 to +1.6% without its clock read, which the trace needs; with it in every round -0.4% | |
 | The recovery from a stall with one clock read instead of four | +0.1% | |
 | Waiting until the cutoff is as old as the window | -0.8 to -2.5% | |
@@ -112,5 +112,5 @@ That is about 43 ns, in one run in which the round was slow too, so **the librar
 
 ## What stands in the way
 
-Twice 0.5.0 needs about 1,300 ns less before the commit, and no stage outside the book has more than 330 ns. The round reads about 85 lines of other cores, at 11 ns each, and runs about 120 instructions for each step outside the book.
+Twice 0.5.0 needs roughly 1,500 ns less before the commit, and no stage outside the book has more than 330 ns. The round reads up to 85 lines of other cores, at 11 ns each, and runs about 120 instructions for each step outside the book.
 Whole cores, clients that demote their lines, and a prefetch instruction would each shorten that. In Java on shared cores, what remains is a redesign that gives the lanes to a second thread.
