@@ -44,3 +44,12 @@ New tests brought CI back to 792 s. These changes were made on a host whose load
 
 Not adopted: ten workers instead of eight, which could save a fifth of the pool's time, because no run showed that the cluster tests tolerate that load. Nor the audit in the pool, because it would then share its CPUs with the simulator's threads. The first compiler alone for the tests' commands cut one `novara controls` from 2.4 to 1.6 CPU seconds, in one run,
 but on 32 CPUs the second compiler runs on CPUs that are idle.
+
+## Two raised timeouts
+
+Both were checked for a slowdown that they could hide.
+
+| Test | Timeout | Measured on a loaded host |
+|---|---|---|
+| `KilledClusterUpgradeTest`, until a client of an old release has its outcomes | From 10 s to a minute | 14-69 ms in all four cases |
+| `OperationsTest`, for `status` with one killed and one paused replica | From 1 s to 5 s | With the default of 1 s, release 0.5.0 and this one each named exactly those two replicas in five of five calls. |
