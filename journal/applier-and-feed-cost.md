@@ -67,3 +67,26 @@ So the lag no longer grows at 7.6M/s, but the goal of 50 ms at 10M/s is not show
 | A replica's applier without records | 43-60 ns | No. It lags in a burst, and its replica still votes. |
 
 Decoding on a second thread would bring a replica to the book's rate. I did not build it, because the book alone misses 25 ns, and the round applies about 10M/s.
+
+## 10M steps/s on an idle host
+
+`FeedLagBenchmark` ran on 32 otherwise idle CPUs (AMD EPYC), with two for each replica, one disk, and the applier at the normal priority. A response bound of 50 µs let the round apply nearly all of 10.5M requests/s, for 6 s after 4 s at 2M/s.
+
+| Steal time | p99 at 2M/s, once settled | On-time goodput | Delivered | p99 in the sixth second |
+|---|---|---|---|---|
+| 4.4% | 23-37 ms | 8.5M/s | 4.4-6.5M/s | 2.3 s |
+| 0.1% | 13 ms | 9.9M/s | 6.4-7.2M/s | 2.0 s |
+
+The goal of 50 ms is missed. In the second run, each replica's two CPUs were saturated: 67-82% of one for the applier, 47-73% for the server, about 40% for the voter and the flushes, and the rest for C2 and replays. The subscribers' two threads were at 90-95% too,
+so they may be a limit of their own. Subscribers that left the ring were up to 7 s behind.
+
+On a loaded Intel host, the ring's stores were the applier's largest part, at over a fifth. Two guesses about them failed:
+
+| Guess | Result |
+|---|---|
+| The write position shares a cache line with fields that the server reads | With padding, the stores took 3.4 times as long as the decoding of values, against 3.6 times before. Not kept. |
+| The stores wait for their lines one after another | Loading a batch's lines first gave 23-29 ns a record, against 24-30 ns, in turns. Not kept. |
+
+So a record costs what that host needs to write 72 bytes to memory, and only fewer or smaller records would help. Building records only for the subscribed firms is the next option.
+
+On that Intel host, three runs of `EncoderBenchmark` took 38, 43 and 46 ns a step, and `ReplicationBenchmark` made 25.3-26.2M of 40M steps/s final, with a p99 of 7-22 ms. So neither carries 40M steps/s there.

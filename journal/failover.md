@@ -196,3 +196,18 @@ Any snapshot is thus 13 s old when it is complete, and each second of a load of 
 
 One part was avoidable. The replicas take their snapshots in turns, 12 s apart, and a standby took that of whichever replica it asked, which is up to 60 s old. The status now has the snapshot's step, and a starting standby moves to the newest one.
 Waiting for all statuses before the first request would have delayed every start while a replica is down. That change has a test, but was not measured in a whole run, which needs more than a minute of load.
+
+A snapshot's paced writes now overlap its encoding, which by the table above saves up to 5 s of its age. No run has shown that gain. In one restart at 1.6M requests/s, 18 s after the book was filled, the sequencer loaded no snapshot,
+probably because none with enough steps was complete. It replayed 52M steps, and could take over after 14.1 s, at 3.3% steal time.
+
+## Restarts just after the open
+
+On 32 otherwise idle CPUs, the sequencer was killed 1 s after the burst of `open.toml`, with 100,000 orders and 5M requests/s. A replica was wiped 4 s later. The times count from 100 ms after the fault, when `bench` is due to start the new process.
+
+| Run | Outage | First snapshot | Can take over | The wiped replica opens its directory | It votes |
+|---|---|---|---|---|---|
+| 1 | 6.5 ms | 3.5 s | 4.7 s | 2.1 s | 3.5 s |
+| 2 | 4.7 ms | 3.0 s | 4.4 s | 2.4 s | 3.6 s |
+| 3 | 3.8 ms | 2.1 s | 4.8 s | 2.1 s | 2.9 s |
+
+The goals are 1.5 s and 3 s. Half or more of each time passes before the process fetches anything. It starts on the eight CPUs that five busy replicas share. A replica loads 3,800 classes, and has no ahead-of-time cache as a sequencer has.

@@ -56,6 +56,18 @@ On 32 CPUs a witness spins on that CPU, so I expected a slice of 0.1 ms to short
 
 There is no gain. No notice of these bursts was late, and their steal time was 0.04-0.7%. The even runs had no tiered compilation.
 
+## Two replicas that do not help
+
+One run each of the open on 32 otherwise idle CPUs, with the faults during most of the burst. The remaining three replicas are all needed, so none of their stalls is hidden.
+
+| Two replicas | Steal time | Goodput | p99 | Maximum | Late notices |
+|---|---|---|---|---|---|
+| Paused | 0.4% | 9.7M/s | 5.2 ms | 15.2 ms | 4,020, or 0.02% |
+| With slow disks | 0.5% | 8.3M/s | 5.2 ms | 15.0 ms | 911, or 0.005% |
+| Paused, all on a tmpfs | 0.1% | 8.5M/s | 3.3 ms | 9.4 ms | 0 |
+
+On 20 CPUs of a loaded host, the same runs had a p99 of 27, 17 and 4.1 ms, and 416,424, 215,137 and 3,627 late notices. The first had 7% steal time.
+
 ## What stands in the way
 
 Under load and with little steal time, `fdatasync` alone has a p99 of 1.2-2.0 ms, against 0.5-0.6 ms with its write on the idle machine. Those runs had no tracepoints, so the host's share of that is unknown. The p99 of finality follows the steal time, and only a disk for each replica would let the quorum hide a slow flush.
