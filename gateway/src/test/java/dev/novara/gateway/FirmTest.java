@@ -22,32 +22,16 @@ import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.MessageReader;
 import java.net.Socket;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.Message;
 
 /** The cases that need a request to stay pending, or a cycle to end at a chosen point. */
-final class FirmTest {
-  @TempDir private Path directory;
-  private InProcessFirm subject;
-
-  @BeforeEach
-  void openFirm() throws Exception {
-    subject = new InProcessFirm(directory, INSTRUMENT);
-  }
-
-  @AfterEach
-  void closeFirm() throws Exception {
-    subject.close();
-  }
+final class FirmTest extends InProcessFirmFixture {
 
   /** FIX 4.4 matrix D.2.d. */
   @Test

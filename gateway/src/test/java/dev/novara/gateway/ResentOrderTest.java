@@ -1,35 +1,17 @@
 package dev.novara.gateway;
 
 import static dev.novara.gateway.FixMessages.formatTime;
-import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
 import static dev.novara.protocol.ResultCode.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.Side;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the OrigSendingTime of a resent order shows, on a manual monotonic clock. */
-final class ResentOrderTest {
+final class ResentOrderTest extends InProcessFirmFixture {
   private static final String ORDER = "35=D 34=2 11=a 54=1 44=90 38=1";
-
-  @TempDir private Path directory;
-  private InProcessFirm subject;
-
-  @BeforeEach
-  void openFirm() throws Exception {
-    subject = new InProcessFirm(directory, INSTRUMENT);
-  }
-
-  @AfterEach
-  void closeFirm() throws Exception {
-    subject.close();
-  }
 
   @ParameterizedTest
   @CsvSource({"'', ''", ".300, .300", ".300, ''"})

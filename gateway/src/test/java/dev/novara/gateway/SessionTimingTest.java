@@ -3,35 +3,18 @@ package dev.novara.gateway;
 import static dev.novara.gateway.FixMessages.createReceivedMessage;
 import static dev.novara.gateway.FixMessages.formatTime;
 import static dev.novara.gateway.FixMessages.getValue;
-import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
 import static dev.novara.protocol.ResultCode.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.ExpectedToFail;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timeouts and the age of orders, on a manual monotonic clock. */
-final class SessionTimingTest {
-  @TempDir private Path directory;
-  private InProcessFirm subject;
-
-  @AfterEach
-  void closeFirm() throws Exception {
-    subject.close();
-  }
+final class SessionTimingTest extends InProcessFirmFixture {
 
   private static final String ORDER = "35=D 54=1 44=90 38=1 ";
-
-  @BeforeEach
-  void openFirm() throws Exception {
-    subject = new InProcessFirm(directory, INSTRUMENT);
-  }
 
   @Test
   void aClockThatIsSteppedBackToTheRightTimeMakesNoOrderStale() throws Exception {

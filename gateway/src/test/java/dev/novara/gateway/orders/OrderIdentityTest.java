@@ -9,32 +9,17 @@ import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import dev.novara.gateway.FixMessages;
 import dev.novara.gateway.InProcessFirm;
+import dev.novara.gateway.InProcessFirmFixture;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.Message;
 
 /** Which order a ClOrdID or a book id names. */
-final class OrderIdentityTest {
-  @TempDir private Path directory;
-  private InProcessFirm subject;
-
-  @AfterEach
-  void closeFirm() throws Exception {
-    subject.close();
-  }
-
-  @BeforeEach
-  void openFirm() throws Exception {
-    subject = new InProcessFirm(directory, INSTRUMENT);
-  }
+final class OrderIdentityTest extends InProcessFirmFixture {
 
   @ParameterizedTest
   @ValueSource(

@@ -8,6 +8,7 @@ import dev.novara.gateway.model.FixSimulation;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
 import dev.novara.gateway.orders.DisconnectState;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import java.time.Duration;
@@ -319,6 +320,20 @@ final class CancelOnDisconnectTest {
     simulation.runFor(4000);
     assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(HOUR_NANOS);
     assertThat(venue.countOrders(firm.number)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a Logon is checked after a bind, which restarts the timeout",
+      failure = "resting orders")
+  void refusedLogonsDoNotPostponeAnotherProgramsCancel() {
+    takeOverFirm(Duration.ofSeconds(2).toNanos());
+    for (int count = 0; count < 4; count++) {
+      firm.connect(simulation.gateways[0], " 108=0");
+      simulation.expectReports(firm, "35=5");
+      simulation.runFor(1000);
+    }
+    assertThat(venue.countOrders(firm.number)).as("resting orders").isZero();
   }
 
   @Test

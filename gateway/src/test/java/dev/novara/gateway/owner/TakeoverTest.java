@@ -246,6 +246,30 @@ final class TakeoverTest {
     simulation.exchange(firm, "35=H 11=a 54=2", "150=I 58=unknown_order");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreOfAPrunedLogNeedsTheArchiveOrACacheFromBeforeTheBackup(boolean hasArchive) {
+    enterFirstOrder();
+    simulation.runFor(1000);
+    List<MemoryTable> earlierTables = simulation.gateways[1].copyTables();
+    int backupStep = venue.getLastStep();
+    simulation.exchange(firm, "35=F 11=b 41=a 54=2", "150=4");
+    venue.restoreLog(backupStep);
+    venue.firstStoredStep = backupStep + 1L;
+    AtomicCounter failedLaneCount =
+        simulation.gateways[0].counters.getCounter("fix_lanes_without_feed");
+    simulation.runUntil(() -> failedLaneCount.get() == ModelVenue.LANE_COUNT);
+
+    if (hasArchive) {
+      venue.firstStoredStep = 1;
+    } else {
+      simulation.restartGateway(0, earlierTables, false);
+    }
+
+    simulation.logOn(firm, 0, " 141=Y");
+    simulation.exchange(firm, "35=H 11=a 54=2", "150=0 11=a 97=Y", "150=I 39=0");
+  }
+
   @Test
   void theOrdersOfABinaryClientAreQueuedForNoSessionAndKeepTheirQuantity() {
     enterFirstOrder();
