@@ -41,7 +41,7 @@ public final class CacheDirectory implements AutoCloseable {
 
   private final ProcessLock lock;
   private final Environment environment;
-  private final List<Database> databases = new ArrayList<>();
+  private final List<DatabaseTable> tables = new ArrayList<>();
 
   /** Moves a damaged cache to {@code directory}/damaged, so that it is rebuilt from the log. */
   public CacheDirectory(Path directory) throws IOException {
@@ -58,17 +58,20 @@ public final class CacheDirectory implements AutoCloseable {
 
   /** A cache of another cluster has other tables. */
   public CacheTable openTable(long clusterId, int lane) {
-    var config = new DatabaseConfig().setAllowCreate(true).setTransactional(true);
-    databases.add(
-        environment.openDatabase(null, "v1-%016x-lane%d".formatted(clusterId, lane), config));
-    return new DatabaseTable(databases.getLast());
+    tables.add(new DatabaseTable("v1-%016x-lane%d".formatted(clusterId, lane)));
+    return tables.getLast();
   }
 
   @Override
   public void close() {
-    databases.forEach(Database::close);
+    tables.forEach(table -> table.database.close());
     environment.close();
     lock.close();
+  }
+
+  private Database openDatabase(String name) {
+    return environment.openDatabase(
+        null, name, new DatabaseConfig().setAllowCreate(true).setTransactional(true));
   }
 
   private static Environment openEnvironment(Path directory) throws IOException {
@@ -100,10 +103,12 @@ public final class CacheDirectory implements AutoCloseable {
   }
 
   private final class DatabaseTable implements CacheTable {
-    private final Database database;
+    private final String name;
+    private Database database;
 
-    DatabaseTable(Database database) {
-      this.database = database;
+    DatabaseTable(String name) {
+      this.name = name;
+      database = openDatabase(name);
     }
 
     @Override
@@ -148,6 +153,13 @@ public final class CacheDirectory implements AutoCloseable {
     @Override
     public void deleteEntries(byte[] prefix) {
       readEntries(prefix, (key, _) -> database.delete(null, new DatabaseEntry(key)));
+    }
+
+    @Override
+    public void deleteAll() {
+      database.close();
+      environment.truncateDatabase(null, name, false);
+      database = openDatabase(name);
     }
 
     private static boolean hasPrefix(byte[] key, byte[] prefix) {

@@ -137,7 +137,7 @@ final class WriteBuffer {
   void deleteAll() {
     waitForWrite();
     changes.clear();
-    table.deleteEntries(new byte[0]);
+    table.deleteAll();
   }
 
   /** Waits for the last write, and starts the next. */
