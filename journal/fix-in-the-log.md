@@ -52,6 +52,25 @@ An independent model tester found a second: [a repeated fill after a restore](bu
 `RandomResetRun` then added sequence resets, confirmations, Logouts, the optional tags, closes, restores and a drop copy. Its first 20 seeds found two more bugs, both with a restore: a
 [second answer without PossResend](bugs/restore-repeats-fill-without-flag.md), and a [commit from an invalid cache](bugs/stale-cache-commits-after-restore.md). A review of the same code just before had found neither.
 
+## A gateway without a cache
+
+`bench --via fix` wrote 651,296 steps of 300 sessions in 40 s, at about 15,000 requests/s. We then pruned the whole log, which left an archive of 255 MB, and started the cluster again. The gateway had 10 CPUs of a shared
+Emerald Rapids machine, and so three session threads. These are single runs on ac13597e, from the gateway's open port to the Logon replies of eight firms:
+
+| Start | Time |
+|---|---|
+| With its cache, which is mostly the wait for the replicas' own start | 4.4-4.6 s |
+| Without it, from the archive | 22.3-24.4 s |
+
+A prune therefore removes nothing that the gateway needs, but the rebuild reads only about 30,000 requests/s, twice as fast as they were traded. The manual had wrongly compared it with a replica's replay.
+Of its CPU time, Berkeley DB's writes took 28 s, the session threads 22 s, the collector 19 s and the compilers 15 s. The cache had 1.2 GB, five times the archive.
+
+A faster rebuild would not remove the growth with the history. That needs a checkpoint of each firm in the log, and a stored step from which a new gateway may start, which changes the snapshots.
+
+A restore makes this the normal case: the running gateways' caches are ahead of the backup, so they are discarded, and a backup has no archive. The runbook had said that gateways need no action. It now names the copy of a cache to keep.
+We restored that log without its archive. The Logons waited, and were answered 16-18 s after the archive was put back into one running replica. But the gateway never logged what it lacked, in the 12 s that it had.
+It discarded a cache key by key, each in a transaction. By itself, at a load average of 150, that had not ended after 100 s, while truncating the 49 databases beside it took 1.1 s. It now truncates them. The restore was not repeated.
+
 ## Speed
 
 `fix_load` ran 300 sessions against a sleeping cluster on 20 CPUs, while the load average of the machine was 85-150. Each row is one cluster, so differences below a factor of two mean little.

@@ -12,3 +12,6 @@
 
 It returned when the sessions moved into the log, because the owner kept the replaced timeout only in memory. After its loss, the next owner took the timeout of a FIX session for a leftover, and ended it even for a refused Logon.
 An owner now ends such a registration only for an accepted Logon, or after the cancel of the session that it belongs to. Otherwise it times out. `aRefusedLogonAfterTheLossOfAGatewayEndsNoRegistration` failed first.
+
+One case is open. A Logon is checked against state that only an owner has, so even a refused one binds, and a bind counts as a poll. An engine that retries faster than a stopped binary client's timeout therefore postpones that
+client's cancel (`refusedLogonsDoNotPostponeAnotherProgramsCancel`). A fix needs a bind that leaves the timeout running, which is a new field of the ingress protocol, or a refusal from the cache, which could send no Logout.
