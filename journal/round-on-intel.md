@@ -60,6 +60,20 @@ It is kept because 5 µs is the main case, and because it loses fewer rounds: 3.
 
 Separate builds took turns too, `7f00588c` and `c7d35f8b`. Three copies of each gave 5.69, 5.95 and 5.86M/s against 5.78, 6.10 and 6.03M/s on Intel. Six pairs on Zen 3 had a mean ratio of 0.985.
 
+These whole runs are of `5029e4fd` on 20 Intel CPUs, where the generators offered only 20-28M/s. Every run had `history_ok`. The steal time was 0.4-4.5%, and decides more than the change does, so they show no gain.
+
+| Workload | With the taker's cost | With that cost fixed at 0 |
+|---|---|---|
+| `open`: goodput in M/s | 4.93, 7.42, 5.44 | 5.19, 3.85, 5.17 |
+| BUSY; refused | 75, 69, 78%; 0.8-0.9% | 80, 81, 76%; 0.9-1.3% |
+| Late responses | 16,996, 5,334, 8,889 | 22,735, 30,393, 10,797 |
+| Maximum in µs | 25, 17, 147 | 1,073, 27, 1,021 |
+| `race`: BUSY | 60, 46% | 47, 48% |
+
+The first `race` pair had seven times the steal time on the left. Two pairs do not exclude a loss there.
+
+In the rig, in turns on a contended host, `5029e4fd` applied 4.77 and 4.74M/s, `b5364f78` 4.58 and 4.91M/s, and release 0.5.0 4.42 and 4.46M/s.
+
 ## The other variants
 
 | Variant | Intel | Zen 3 |
