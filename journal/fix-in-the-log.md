@@ -50,7 +50,7 @@ The random runs passed at once. A scripted case found the one bug: a Logon witho
 An independent model tester found a second: [a repeated fill after a restore](bugs/restore-repeats-fill-without-flag.md). The simulation could not, because its random faults included no restore.
 
 `RandomResetRun` then added sequence resets, confirmations, Logouts, the optional tags, closes, restores and a drop copy. Its first 20 seeds found two more bugs, both with a restore: a
-[second answer without PossResend](bugs/restore-repeats-fill-without-flag.md), and a [commit from an invalid cache](bugs/stale-cache-commits-after-restore.md). A review of the same code just before had found neither.
+[second answer without PossResend](bugs/restore-repeats-fill-without-flag.md), and a [commit from an invalid cache](bugs/stale-cache-commits-after-restore.md). A review of the same code just before had found neither. With both fixes, 250 seeds passed. The model book has no replacements, and no binary client takes part in these runs.
 
 ## A gateway without a cache
 
@@ -69,7 +69,7 @@ A faster rebuild would not remove the growth with the history. That needs a chec
 
 A restore makes this the normal case: the running gateways' caches are ahead of the backup, so they are discarded, and a backup has no archive. The runbook had said that gateways need no action. It now names the copy of a cache to keep.
 We restored that log without its archive. The Logons waited, and were answered 16-18 s after the archive was put back into one running replica. But the gateway never logged what it lacked, in the 12 s that it had.
-It discarded a cache key by key, each in a transaction. By itself, at a load average of 150, that had not ended after 100 s, while truncating the 49 databases beside it took 1.1 s. It now truncates them. The restore was not repeated.
+It discarded a cache key by key, each in a transaction. By itself, at a load average of 150, that had not ended after 100 s, while truncating the 49 databases beside it took 1.1 s. It now truncates them. The restore was not repeated, but a start with an empty cache and no archive logged the cause.
 
 ## Speed
 
