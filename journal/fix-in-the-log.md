@@ -89,3 +89,4 @@ It discarded a cache key by key, each in a transaction. By itself, at a load ave
 
 The goal of 200,000 requests/s is missed by a factor of seven. No hot spot is left: QuickFIX/J's input takes a third of the session threads' time, its reports a quarter, and JSON an eighth. The collector takes as much
 as four of those threads. The records of 200,000 requests/s would also be three times the 40 MB/s that a sequencer admits. That goal needs the first option, with a parser that does not allocate.
+Later profiles did find [hot spots](ingress-speed.md#fix), outside the Java code of the session threads.

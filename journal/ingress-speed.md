@@ -57,6 +57,62 @@ With `--gateways 2 --sequencer-hosts 2` at 20,000/s:
 | `kill:host` | 91 ms, of which the election timeout is 50 | 97 ms |
 | `pause:gateway0` | | 41 ms |
 
-Over FIX, with 300 sessions at 2,000/s, the longest wait for an answer after `kill:host` was 897 ms. Those firms make a new TLS handshake and Logon, which a binary client has made in advance.
+Over FIX, with 300 sessions at 2,000/s, the longest wait for an answer after `kill:host` was 897 ms. We blamed new TLS handshakes, wrongly: that fault stops no gateway. On an idle host it took 116 ms (one run).
 
 A standby runs `IngressWarmUp`, because it serves no session before its takeover. We did not measure a takeover without it.
+
+## FIX
+
+The target is 200,000 requests/s through one gateway, with final reports at p99 under 10 ms. **It is missed by a factor of three, and no rate meets the latency.** [The reference](../docs/fix.md#rate-and-latency) has the figures.
+BASE_SENTENCE
+
+### Where the time went
+
+The gateway computed; it did not wait. On 10 vCPUs of a loaded Xeon it applied 16,000 requests/s with 5.2 CPUs, which is 320 µs for a request. The second column is from that run of b5364f78.
+The third is from another run on that host, at 22,000-32,000/s. Both are shares of the gateway's samples in `async-profiler`, so they rank the changes, but are no paired timings.
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| Two virtual threads for each connection, and the JDK's pollers | 24% | 9% | Selector threads. Half of the old cost was parking, waking and thawing. |
+| zlib's deflate | 12% | 5% | An encoder with the fixed Huffman codes, whose dictionary is hashed once. zlib built three Huffman trees for each commit of 1 KiB. |
+| Inflating and decoding the thread's own commits | 4.5% | 0 | The owner still has the commit, and compares the records. |
+| `DateTimeFormatter`, eight times for a request | 3% | Not seen | `UtcTimestamps` |
+| A report's second `toString` and JSON encoding | 2% | 0 | Both tables get the sent text. The second copy then compresses to two matches, which offsets the fixed codes: 380-390 bytes for a request at saturation, against 390-410. |
+| Berkeley DB's writers and checkpointer | 16% | 22% | One cursor, 61 lock tables, and no deletion of a key that was never written. No gain was shown. |
+| The collector | 7% | 22% | None |
+| The rest of the session threads | 24% | 38% | Fewer lookups in the cache. It is flat: QuickFIX/J's validation and reports, Jackson, and hash maps. |
+
+On the idle EPYC, single runs at saturation gave 37,800/s for b5364f78 (with 6% steal time), 50,000/s with everything but the selector threads (under the profiler), and 66,000-73,000/s with them.
+
+### Options that lost, or were not taken
+
+| Option | Result |
+|---|---|
+| G1 with huge pages | 20-30% more requests/s in two comparisons, and pauses of 12-18 ms four times a second. The binary protocol shares the process, so ZGC stays. |
+| Generational Shenandoah | The same rate as ZGC |
+| `-XX:+ClipInlining`, to shorten the compilations | No less compiler time |
+| Four carrier threads for the virtual threads, with three other options | 61,000/s against 50,000/s. That pointed at the wake-ups. But unauthenticated handshakes share those carriers, so a flood of them would have delayed every session four times as long. |
+| A Bloom filter for new ClOrdIDs | Not built. The lookup is 5% of a session thread's CPU time, and 13% of its wall time, because the writer holds the latch of the same leaf. |
+
+A subclass of QuickFIX/J's `Message` was private at first. `clone` calls the constructor by reflection, so the first provisional notice ended the process. `FixFaultTest` found that before it landed.
+
+### The cold start
+
+C2 needs about 30 CPU-seconds for the gateway, and a gateway had no load before its first Logon. Under the load of the benchmark the rate then doubled over 10 s, and 300 Logons took 15 s on the loaded host.
+A spinning gateway now runs 200 handshakes and 38,000 messages through its own classes, with a stub for the venue. Its gain was not measured by itself. It did not shorten the benchmark's failover, whose surviving gateway
+has sessions and is warm anyway.
+
+### The loss of a gateway
+
+The target is 100 ms and the reconnection. The median firm's Logon is answered in 26-31 ms: a challenge, the fence, loading the firm, and one commit. The slowest takes 107-153 ms, while the others' handshakes use
+the same CPUs. The handshakes themselves take up to 254 ms, for the client's and the gateway's side together, on CPUs that the replicas use too.
+
+### What stands in the way
+
+- **CPU time.** A request costs about 150 µs, so 200,000/s would need 30 CPUs. No part has more than a quarter of it.
+- **The log.** 200,000 requests of 380 bytes are 76 MB/s, and a block of each millisecond takes 64 KiB, which is 170,000 requests/s.
+- **Berkeley DB.** A request writes about five entries. In wall-clock profiles of an overloaded host, its eight writers waited 55-65% of their time for its one log latch and its locks.
+- **The busiest firm.** It has a fifth of the load. At 200,000/s, its record window of 16 KiB lasts a millisecond, and one session thread would have to serve it in 25 µs a request.
+- **Latency.** A report needs two commits in a row, each with a seal, a flush of the quorum, an applier and a feed: 7.3-8.3 ms at the median of a light load.
+
+All five follow from logging the owner's commits. [Logging the inputs](fix-in-the-log.md#options) would remove them, but is another format.
