@@ -18,6 +18,9 @@ import org.agrona.CloseHelper;
 
 /** TLS on a socket. It blocks exactly if the socket does. */
 public final class TlsStream implements ByteStream {
+  /** Limits the key updates and session tickets in one read. */
+  private static final int MAX_EMPTY_RECORD_COUNT = 16;
+
   private final SocketChannel socket;
   private final SSLEngine engine;
   private final ByteBuffer noBytes = ByteBuffer.allocate(0);
@@ -109,8 +112,22 @@ public final class TlsStream implements ByteStream {
     socket.close();
   }
 
+  /** The thread serves other connections too, so the peer must not cause much computation. */
   private void unwrapRecords(ByteBuffer destination) throws IOException {
-    while (input.position() > 0 && unwrapRecord(destination)) {
+    int emptyRecordCount = 0;
+    for (int position = destination.position();
+        input.position() > 0 && unwrapRecord(destination);
+        position = destination.position()) {
+      if (destination.position() == position) {
+        if (++emptyRecordCount > MAX_EMPTY_RECORD_COUNT) {
+          throw new SSLException(
+              "over " + MAX_EMPTY_RECORD_COUNT + " TLS records of one read have no data");
+        }
+        if (engine.getHandshakeStatus() != NOT_HANDSHAKING
+            && engine.getSession().getProtocol().equals("TLSv1.2")) {
+          throw new SSLException("TLS renegotiation is not supported");
+        }
+      }
       // A key update needs an answer.
       advanceHandshake();
     }

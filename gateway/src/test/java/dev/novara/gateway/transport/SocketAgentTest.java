@@ -206,6 +206,27 @@ final class SocketAgentTest {
     bystander.checkService();
   }
 
+  @Test
+  void aRenegotiationEndsTheConnection() throws Exception {
+    var peer = new Peer("TLSv1.2");
+    peer.client.startHandshake();
+    runUntil(() -> peer.isEnded);
+    assertThat(peer.connection.isAborted()).isTrue();
+  }
+
+  /** In TLS 1.3, a further handshake is a key update. */
+  @Test
+  void aKeyUpdateIsServedButAFloodOfThemEndsTheConnection() throws Exception {
+    var peer = new Peer("TLSv1.3");
+    peer.client.startHandshake();
+    peer.checkService();
+    for (int count = 0; count < 200; count++) {
+      peer.client.startHandshake();
+    }
+    runUntil(() -> peer.isEnded);
+    assertThat(peer.connection.isAborted()).isTrue();
+  }
+
   /** Returns the count of turns that the agent has given. */
   private int runUntil(BooleanSupplier condition) {
     int turnCount = 0;
