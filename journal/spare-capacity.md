@@ -132,3 +132,36 @@ and the second by 10 points. It changed nothing at 40M/s. Halving the capacity b
 
 At 5M/s a round commits 1.0 µs after its sweep in the median, and the next sweep follows after 1.45 µs. That would lose nothing. But the 90th percentiles are 1.65 and 2.5 µs, and the 99th are 2.4 and 4.1 µs, of the 4.4 µs that two rounds may take together.
 The tails are takers and the book's maintenance. The variants above only moved BUSY between its causes. **3% at 5M/s and 8% at 10M/s need a shorter tail in the book,** and 1.4 points of them are the host's in any case.
+
+### Whole runs beside 0.5.0
+
+These are three alternating pairs of `4321df92` on the same 20 CPUs, with 2-2.6% steal time and a disk that other programs stalled for 20 ms several times in each run. One run had all phases, and each had `history_ok`.
+The figures in parentheses are the medians of a phase's 10 ms intervals, which leave out those stalls.
+
+| BUSY or refused | 0.5.0 | Now |
+|---|---|---|
+| A race | 48, 46, 52% | 44, 48, 44% |
+| 10,000/s | 4.5, 2.6, 2.8% (1.8, 0.9, 0.9) | 6.3, 4.8, 3.7% (2.1, 2.1, 1.9) |
+| 100,000/s | 4.3, 5.0, 3.5% (2.0, 1.0, 1.3) | 6.4, 8.4, 6.1% (2.9, 2.9, 1.9) |
+| 1M/s | 9.5, 9.0, 3.5% (6.1, 5.0, 1.4) | 5.8, 8.8, 2.6% (1.9, 3.2, 1.8) |
+| 5M/s | 20, 37, 18% | 16, 27, 11% |
+| 10M/s | 49, 49, 47% | 46, 55, 29% |
+| Late responses | 11,482; 12,848; 11,593 | 599; 2,054; 383 |
+| Of them `late_other` | 1,270; 3,147; 3,471 | 545; 1,638; 341 |
+| Maximum | 22; 1,071; 21 µs | 20; 66; 78 µs |
+
+**Up to 100,000/s, BUSY is still more frequent than in 0.5.0,** by about one point in a typical interval. Half of that is the forecast, which refuses 1.0% instead of 0.4-0.6%, because it [no longer loses the tick](freeze-forecast.md#short-ticks). The rest was not attributed in these runs.
+
+### Rejected requests
+
+In turns of 4 ms, every limit order of the open, which is half of its requests, was replaced with one that the book rejects. Nothing collapsed, but a rejection is no cheaper than an order:
+
+| The limit orders become | BUSY at 5M/s | Applied, of 29M/s offered |
+|---|---|---|
+| Unchanged | 7% | 24% |
+| Orders with a duplicate id | 11% | 23% |
+| Cancels of unknown orders | 11% | 23% |
+| Orders with a quantity of 0 | 20% | 15% |
+
+An earlier run also sent orders for the firms of other lanes, of which 15% were applied at 33M/s offered. Its history check failed, on steps that lane 0's client had not sent. The log holds such a rejection without its firm, so the check probably takes it for firm 0's.
+The generator never sends one, and the run above passed.
