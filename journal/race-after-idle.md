@@ -141,7 +141,7 @@ The scratch engine no longer showed a gain in a race either. These races were 2.
 | AMD, two runs | 38%, 28% | 37%, 27% |
 
 It is therefore removed, for the second time, in `983f1a4c`. Its earlier gain was measured on Zen 5, in the rig, with a constant price.
-That case was not repeated on AMD with variants in turns. Of six whole runs with a constant price on Zen 3, the two without steal time had 11% before all these changes and 14% after them, so a few points may be lost there.
+That case was not repeated on AMD with variants in turns. Of six whole runs with a constant price on Zen 3, the two with under 1% steal time had 11% before all these changes and 14% after them, so a few points may be lost there.
 
 ## A race is limited by its trades
 
