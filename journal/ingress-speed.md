@@ -1,7 +1,7 @@
 # The speed of the ingress
 
 The targets for 300 sessions on loopback were 6M requests/s, a round trip of 60 µs at the median and 250 µs at p99 at 100,000/s, and 100 ms until firms
-trade again after the loss of a host. Each figure here is from one run, on 20 vCPUs of an AMD EPYC virtual machine whose other 12 ran compilers and tests.
+trade again after the loss of a host. Each figure up to the section on FIX is from one run, on 20 vCPUs of an AMD EPYC virtual machine whose other 12 ran compilers and tests.
 Such runs differ by tens of percent.
 
 ## The link alone
@@ -64,7 +64,6 @@ A standby runs `IngressWarmUp`, because it serves no session before its takeover
 ## FIX
 
 The target is 200,000 requests/s through one gateway, with final reports at p99 under 10 ms. **It is missed by a factor of three, and no rate meets the latency.** [The reference](../docs/fix.md#rate-and-latency) has the figures.
-BASE_SENTENCE
 
 ### Where the time went
 
@@ -94,6 +93,8 @@ On the idle EPYC, single runs at saturation gave 37,800/s for b5364f78 (with 6% 
 | Four carrier threads for the virtual threads, with three other options | 61,000/s against 50,000/s. That pointed at the wake-ups. But unauthenticated handshakes share those carriers, so a flood of them would have delayed every session four times as long. |
 | A Bloom filter for new ClOrdIDs | Not built. The lookup is 5% of a session thread's CPU time, and 13% of its wall time, because the writer holds the latch of the same leaf. |
 
+The selector threads first ran whatever the TLS engine asked for. A model reviewer saw that a firm could then put renegotiations, or 600 key updates in one read, on a thread that others share. Both now end the connection.
+
 A subclass of QuickFIX/J's `Message` was private at first. `clone` calls the constructor by reflection, so the first provisional notice ended the process. `FixFaultTest` found that before it landed.
 
 ### The cold start
@@ -116,3 +117,28 @@ the same CPUs. The handshakes themselves take up to 254 ms, for the client's and
 - **Latency.** A report needs two commits in a row, each with a seal, a flush of the quorum, an applier and a feed: 7.3-8.3 ms at the median of a light load.
 
 All five follow from logging the owner's commits. [Logging the inputs](fix-in-the-log.md#options) would remove them, but is another format.
+
+## During the open
+
+The target is p99 under 20 ms for final reports while the local lanes run the open. `gateway/interop/open-latency` has one firm for each protocol, which sends on a fixed schedule.
+
+| Three runs each, idle EPYC | Binary, p99 | FIX, p99 | FIX, `busy` |
+|---|---|---|---|
+| 2936d3a1 | 10-12 ms | 1.4-2.6 s | 37-69% |
+| 936a6b72, whose appliers have normal priority | 11-13 ms | 1.6-2.5 s | 32-56% |
+
+**The binary protocol meets it, and FIX misses it a hundredfold.** A binary client's finality comes from the leader. A FIX report waits twice for a replica's feed, whose applier must pass every step of the local lanes first.
+On a loaded host with five CPUs for the five replicas, each applier ran for 30-48% of the time and waited for a CPU during the rest. We did not profile the idle host, and did not test replicas on hosts of their own.
+A FIX owner could take its finality and events from the leader too, but its cache would then no longer be a function of the feed.
+
+## The binary protocol on an idle host
+
+Three runs of 936a6b72 on 32 vCPUs applied 3.5-4.4M/s, with a median round trip of 133-146 µs at 100,000/s. **Both targets are still missed, and nothing on this path was tuned.** A profile of b5364f78 at saturation shows why:
+
+| Thread | Socket calls and `epoll` | TLS | The link's cipher and hash |
+|---|---|---|---|
+| Gateway | 54% | 25% | 5% |
+| Client | 52% | 17% | |
+
+A thread passes over 50-75 sessions in turn, and the round trip is 4-7 ms. The busiest firm's 1,024 unanswered requests then allow it 0.2M/s of the 1.6M/s that it offers, and its client refuses the rest.
+Reaching 6M/s needs a round trip of about 1 ms for the six busiest firms. Serving them more often than the others, in the gateway and in the generator, was not tried.
