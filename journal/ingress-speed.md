@@ -64,6 +64,7 @@ A standby runs `IngressWarmUp`, because it serves no session before its takeover
 ## FIX
 
 The target is 200,000 requests/s through one gateway, with final reports at p99 under 10 ms. **It is missed by a factor of three, and no rate meets the latency.** [The reference](../docs/fix.md#rate-and-latency) has the figures.
+They were taken just before the last rebase of that commit, with a load program that also printed the time of each Logon.
 
 ### Where the time went
 
@@ -87,7 +88,7 @@ On the idle EPYC, single runs at saturation gave 37,800/s for b5364f78 (with 6% 
 
 | Option | Result |
 |---|---|
-| G1 with huge pages | 20-30% more requests/s in two comparisons, and pauses of 12-18 ms four times a second. The binary protocol shares the process, so ZGC stays. |
+| G1 with huge pages | 20-30% more requests/s in two comparisons of single runs, of which one had the profiler only on ZGC's side, and pauses of 12-18 ms four times a second. The binary protocol shares the process, so ZGC stays. |
 | Generational Shenandoah | The same rate as ZGC |
 | `-XX:+ClipInlining`, to shorten the compilations | No less compiler time |
 | Four carrier threads for the virtual threads, with three other options | 61,000/s against 50,000/s. That pointed at the wake-ups. But unauthenticated handshakes share those carriers, so a flood of them would have delayed every session four times as long. |
