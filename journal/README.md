@@ -39,6 +39,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 
 - [The generational book](generational-book.md)
 - [Lazy links](lazy-links.md)
+- [Tuning the generational book](book-tuning.md)
 - [Book layout](book-layout.md). *Superseded by [the generational book](generational-book.md).*
 - [The book's loop for passive steps](book-loop.md). *Superseded by [the generational book](generational-book.md).*
 - [Prefetching in the book](book-prefetch.md). *Superseded by [the generational book](generational-book.md).*

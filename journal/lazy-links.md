@@ -1,5 +1,7 @@
 # Lazy links
 
+[Later tuning](book-tuning.md) changed the prefetches, how a horizon moves, and the steps that need the backlog.
+
 ## Problem
 
 The [generational book](generational-book.md) took half of the round thread's time, and its profile was flat. Each new order was linked into a price queue, a total and its firm's list before
