@@ -155,3 +155,24 @@ The audit's lane, remote and FIX recorders ran throughout, on the original clust
 
 One run replaced a running replica and two killed ones, rotated the keys of a replica and of the operator, and then killed and restarted every process. It passed all checks, with 296,000 final results and 15,902 FIX requests.
 Five other runs reached no verdict, because the host's load was 150 to 290 and a command then took minutes. Every command that was given time succeeded there too, and each replaced process stopped by itself.
+
+### The reproductions after the redesigns
+
+The scripts ran again on overloaded CPUs, without the one that needs a spinning cluster. On `b5364f78`, 105 of 127 found no bug. None of the other 22 showed a fault of the product:
+
+| Count | The other scripts | Result |
+|---:|---|---|
+| 5 | Missed a timeout or a latency limit at a load average of 150 to 340. | Each held when it was repeated. |
+| 2 | Could not read the release as an unprivileged user. | Each held with that permission. |
+| 12 | Rely on a gateway's store or `lane_directory`, on its answers without a sequencer, on the former lane format, or on a resume without a feed. | An adapted copy of each held. |
+| 2 | Use a step that the product has refused since release 0.5.0. | No verdict |
+| 1 | Needs a gateway to restart within 2.2 s. | No verdict |
+
+Six adapted copies check the behaviour that the manual now documents, instead of the former one:
+
+- A gateway waits for an unavailable archive, and then reports the fill.
+- After a restore, a Logon that continues the lost session gets a Logout; the gateway used to exit.
+- A fill is not repeated after a reset if the firm has confirmed it.
+- A fill of another program before the Logon is not attributed to a FIX order; it is no longer reported at all.
+- A report in the sequence gap of a killed gateway arrives on a ResendRequest.
+- A client of release 0.2.0 with unanswered requests opens its state with a feed.
