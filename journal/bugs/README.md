@@ -79,6 +79,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Two rolled-back disks and a late host lost final steps](two-rollbacks-lose-final-step.md)
 - [Two replicas that returned to their old hosts lost final steps](two-stale-host-records.md)
 - [A waiting sequencer named a disk of another restore only after its back-off](wait-cause-logged-late.md)
+- [A standby exits beside two disks from before a restore (open)](standby-exits-beside-two-old-disks.md)
 
 ## Storage, archives and backups
 
@@ -404,6 +405,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A FIX day order of release 0.2.0 traded after the close](upgraded-day-order-trades-next-day.md)
 - [A remote client reported a restore that had not happened](abandoned-bind-discards-epochs.md)
 - [A backlog of gateway records makes every order of its session BUSY (open)](record-backlog-starves-orders.md)
+- [A remote client loops for ever at the largest step number (open)](remote-client-loops-at-largest-step.md)
 
 ## Keys and grants
 

@@ -1,6 +1,7 @@
 # A backlog of gateway records makes every order of its session BUSY (open)
 
 - **Found by:** `novara simulate --network --records --seed 6100028` on `7bbff43b`, as `NO_PROGRESS`. It was one of 120 seeds. Its profile has blocks of four steps and a tail of 8 KiB.
+  On `402fd8e9`, five of 200 seeds failed with that message. Three of them were traced, and had the same profile and cause.
 - **Symptom:** For 2 s without faults, three remote firms got 13,118 BUSY responses and no result. A fourth firm and the local lanes had results.
 - **Wrong guess:** That the ingress thread keeps the order of a batch's sessions, so that the first always takes the lane's share. A trace showed that the three firms' requests had stopped entering the lane.
 - **Cause:** A request enters its lane only after its session's earlier records have entered the encoder's queue, and its slack counts from its arrival. The model firms write records whatever the answers are,
