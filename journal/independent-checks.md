@@ -176,3 +176,34 @@ Six adapted copies check the behaviour that the manual now documents, instead of
 - A fill of another program before the Logon is not attributed to a FIX order; it is no longer reported at all.
 - A report in the sequence gap of a killed gateway arrives on a ResendRequest.
 - A client of release 0.2.0 with unanswered requests opens its state with a feed.
+
+On `402fd8e9`, with four CPUs of its own, one run did all of the following, beside 16 faults and five killed commands:
+
+- It replaced a replica, a pinned sequencer, and a gateway.
+- It added a sequencer and a gateway, and removed that sequencer while it was pinned, and gateway 0.
+- It rotated the keys of a sequencer, a replica and the operator, and pinned the lead four times with `handover --to`.
+- It then killed and restarted every process but the FIX firms.
+
+All checks passed, with 1.8M final results and 148,790 FIX requests. The firms knew the later gateways' addresses from the start, and had a certificate that named all of them.
+
+## The final checks
+
+These ran on `402fd8e9`, within 21 minutes on 20 CPUs. The manual has the results of the [audit](../docs/audit.md#result) and of the [simulator, models and fuzz targets](../docs/verification.md#results).
+
+| Run of the [history checker](history-checker.md) | Had | Result |
+|---|---|---|
+| `mixed`, spinning at 5 µs | Two lane directories; 18 epochs with steps; 295,000 steps | Passed |
+| `damage`, sleeping | Two lane directories; damaged replicas | Passed |
+| `hosts`, sleeping | Reboots of sequencer hosts | Passed, and reported its 13 planted errors |
+
+| Found by | Bug | State |
+|---|---|---|
+| 5 of 200 simulator seeds with gateway records | [A backlog of records makes every order of its session BUSY](bugs/record-backlog-starves-orders.md) | Open |
+| 1 of 800 simulator seeds | [A standby exits beside two disks from before a restore](bugs/standby-exits-beside-two-old-disks.md) | Open |
+| 30 s of fuzzing | [A remote client loops for ever at the largest step number](bugs/remote-client-loops-at-largest-step.md) | Open |
+
+None of the three has a test yet. All came from tools that the project already had, on new seeds and inputs. They should run after each redesign, and not only at the end.
+
+jcstress pins its threads to CPUs 0 and 1 whatever `taskset` says. It shared them with an audit, which then took 12 minutes, so I ended it after 20 of its 56 configurations.
+
+Not run on this commit: the five largest Spin searches, the audit's damaged lane, a restore with prunes, a spinning restore or upgrade, a recorded load of 40M requests/s, separate machines, real power loss, and a drop copy during faults.
