@@ -83,8 +83,9 @@ class TcpNetworkTest {
     List<byte[]> sent = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
       // Only the client polls, until both its socket and its queue are full.
+      // After a refusal, the socket may still have room for the whole queue.
       boolean isAccepted = true;
-      while (isAccepted) {
+      while (isAccepted || connection.getQueuedBytes() == 0) {
         int[] lengths = {0, 1, random.nextInt(70_000), Network.MAX_FRAME_BYTES};
         byte[] frame = new byte[lengths[random.nextInt(lengths.length)]];
         random.nextBytes(frame);
@@ -94,7 +95,6 @@ class TcpNetworkTest {
         }
         client.poll(clientEvents, 0);
       }
-      assertThat(connection.getQueuedBytes()).isPositive();
       pollUntil(() -> connection.getQueuedBytes() < Network.MAX_FRAME_BYTES / 2);
     }
     pollUntil(() -> serverEvents.frames.size() == sent.size());
