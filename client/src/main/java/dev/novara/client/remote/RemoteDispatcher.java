@@ -262,11 +262,11 @@ public final class RemoteDispatcher {
   }
 
   private void endFinalEntries(long finalStep) {
-    while (getHeadStep(events) <= finalStep) {
+    while (isHeadFinal(events, finalStep)) {
       listener.onEventFinal(event.wrap(events.copyEntry(events.head, entry)));
       removeHead(events);
     }
-    while (getHeadStep(results) <= finalStep) {
+    while (isHeadFinal(results, finalStep)) {
       listener.onFinal(response.wrap(results.copyEntry(results.head, entry)));
       removeHead(results);
     }
@@ -301,9 +301,8 @@ public final class RemoteDispatcher {
     UnsafeApi.putLong(entry + offset, value);
   }
 
-  /** Returns {@link Long#MAX_VALUE} for an empty queue. */
-  private static long getHeadStep(WordQueue queue) {
-    return queue.isEmpty() ? Long.MAX_VALUE : queue.getWord(queue.head, STEP_OFFSET);
+  private static boolean isHeadFinal(WordQueue queue, long finalStep) {
+    return !queue.isEmpty() && queue.getWord(queue.head, STEP_OFFSET) <= finalStep;
   }
 
   private static boolean isNextDelayed(WordQueue queue, long limitNanos) {

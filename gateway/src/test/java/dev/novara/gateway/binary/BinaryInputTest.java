@@ -1,6 +1,7 @@
 package dev.novara.gateway.binary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.novara.client.remote.GatewayConnection;
 import dev.novara.client.remote.MessageReader;
@@ -11,6 +12,8 @@ import dev.novara.client.remote.codec.HeartbeatEncoder;
 import dev.novara.client.remote.codec.OrderQueryEncoder;
 import dev.novara.client.remote.codec.RequestEncoder;
 import dev.novara.client.remote.codec.UnbindEncoder;
+import dev.novara.client.remote.codec.UnboundCause;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.ingress.IngressMessages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,6 +35,20 @@ final class BinaryInputTest {
   void bothEndsSurviveMutatedSeeds() {
     mutateSeeds(BinarySessionFuzzer.createSeeds(), BinarySessionFuzzer::fuzzerTestOneInput);
     mutateSeeds(RemoteClientFuzzer.createSeeds(), RemoteClientFuzzer::fuzzerTestOneInput);
+  }
+
+  @Test
+  void theLargestFinalStepEndsNoEntryOfAnEmptyQueue() {
+    var output = new SessionOutput();
+    output.appendUnbound(UnboundCause.CHALLENGE, 1);
+    output.appendEpoch(0, new EpochHistory.Entry(1, 1, 1, 0));
+    output.appendBound(1, 1);
+    output.appendFinality(Long.MAX_VALUE);
+
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                RemoteClientFuzzer.fuzzerTestOneInput(BinarySessionFuzzer.getBytes(output.writer)));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.novara.gateway.binary;
 
 import dev.novara.client.LaneClientOptions;
+import dev.novara.client.OrderEvent;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RemoteClient;
 import dev.novara.client.RequestType;
@@ -61,6 +62,15 @@ public final class RemoteClientFuzzer {
     var listener =
         new TradingListener() {
           long responseCount;
+          long finalCount;
+
+          @Override
+          public void onEventFinal(OrderEvent event) {
+            // Every event takes at least one byte of the input.
+            if (++finalCount > input.length) {
+              throw new AssertionError("more events are final than the input can hold");
+            }
+          }
 
           @Override
           public void onEventGap(long firstStep, long lastStep) {}
