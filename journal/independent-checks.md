@@ -200,10 +200,18 @@ These ran on `402fd8e9`, within 21 minutes on 20 CPUs. The manual has the result
 |---|---|---|
 | 5 of 200 simulator seeds with gateway records | [A backlog of records makes every order of its session BUSY](bugs/record-backlog-starves-orders.md) | Open |
 | 1 of 800 simulator seeds | [A standby exits beside two disks from before a restore](bugs/standby-exits-beside-two-old-disks.md) | Open |
-| 30 s of fuzzing | [A remote client loops for ever at the largest step number](bugs/remote-client-loops-at-largest-step.md) | Open |
+| 30 s of fuzzing | [A remote client loops for ever at the largest step number](bugs/remote-client-loops-at-largest-step.md) | Fixed |
 
 None of the three has a test yet. All came from tools that the project already had, on new seeds and inputs. They should run after each redesign, and not only at the end.
 
 jcstress pins its threads to CPUs 0 and 1 whatever `taskset` says. It shared them with an audit, which then took 12 minutes, so I ended it after 20 of its 56 configurations.
 
 Not run on this commit: the five largest Spin searches, the audit's damaged lane, a restore with prunes, a spinning restore or upgrade, a recorded load of 40M requests/s, separate machines, real power loss, and a drop copy during faults.
+
+## Gaps that a review of the checks found
+
+Models that had written none of these changes read them. These gaps remain:
+
+- The audit accepts revocations of events that an interrupted poll did not deliver, which the client must report. It accepts too many: also for remote clients, after a completed recovery, and with any higher sequence number. A revocation of a logged step still fails.
+- `LaneChecker.check` does not report inherited requests that no restart resolved.
+- The tests that change members have an election timeout of 10 s instead of 1 s, so they no longer notice a stall of 1-10 s. `MemberCommandTest` waits for a healthy cluster before each kill, and so no longer kills during a reconnection.

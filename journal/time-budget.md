@@ -64,3 +64,35 @@ These are whole runs of variants of the open, in turn with 0.5.0 on the same mac
 
 The generational book bets that most orders die young. Where they do not, each order is written twice, and the maintenance after the commit took a third of the round thread's samples. No shipped workload had shown that, and the
 rig had shown 1.5 times 0.5.0 for 10M orders, where the whole run gave 1.0.
+
+## After the tuning: `879222dc`
+
+No Zen 5 machine was available again. These figures are from 32 CPUs of Zen 3, so they do not compare with the first table; the limit is still the one that was counted for Zen 5. The rates and latencies are of the
+[five pairs](../docs/performance.md#the-open) with 0.5.0. The stages and shares are of the one run with under 1% steal time, among eight on another machine. The other seven had 6-28%.
+
+| Phase | Measured | The limit | Ratio | What its threads did |
+|---|---|---|---|---|
+| The burst | 7.1M/s (5.0-8.7), or 11.3 s for 80M requests; 0.5.0 had 6.2M/s (3.1-8.9) | 36M/s | 5.1 | The round thread never waited for a CPU. |
+| First response | A median of 1.8-2.0 µs; maximum 64-782 µs; 656-8,675 late | 0.7 µs | 2.7 | |
+| A block's seal, encoding and quorum, on average | 1.01, 0.17 and 1.26 ms | 0.47 ms in all | | A flush took 0.63 ms. Voters slept for 73% of the time, and flush threads for 78%. |
+| Finality, 99th percentile | 2.9, 5.2 and 6.1 ms; with 5-6% steal time 19 and 20 ms | 0.7 ms | 7.4 | |
+| Appliers | | | | They ran for 59% of the time, and waited for a CPU for 40%. |
+
+In the runs with 8% and 11% steal time, a quorum took 4-6 ms on average, and goodput was 3.2-3.9M/s. From 20% on, it was 0.1M/s or less, as admission sheds what cannot become final in 10 ms.
+Old targets now give 4.2M/s, against 4.9M/s for 0.5.0.
+
+Three pairs with the first working version, `3bd75c6`, met such a host. It gave 2.6, 0.005 and 0.004M/s, with 51,751-96,439 late responses, against 4.5, 8.8 and 6.6M/s and 913-2,706 for `c8a3a3df`. That ratio is partly the host's.
+
+## What stands in the way
+
+The aim of twice the limit is missed, and the tuning gained a few percent in the open.
+
+| Obstacle | The measurement that shows it |
+|---|---|
+| The book needs about 200 instructions for a step, and its profile is flat. That is at least 45 ns where the limit assumes 14. | [The book's tuning](book-tuning.md#where-the-time-went): ten instructions less gain 3%. |
+| Each further step costs 83 ns in the round, which caps any bound at 12M/s on the Intel host. | [The round on Intel](round-on-intel.md): the best of 30 variants gained 2%. |
+| A round's fixed part is over twice the 700 ns of the limit, because its cache lines come from other dies. | [The round outside the book](round-instructions.md#what-is-left) |
+| A virtual CPU mostly shares its core, which costs up to half of the rate. | [Which CPU runs the round](cpu-exchange.md) |
+| One disk serves all five replicas, so a quorum hides none of its stalls. Smaller blocks lowered the median of finality, but not its 99th percentile. | [What finality waits for](finality-tail.md) |
+
+The last three need other hardware: whole cores on one die, and a disk for each replica. The first two need a book and a round with fewer features in each step.

@@ -25,3 +25,8 @@ With both fixes (`65234a74`), 14.0 billion requests in 1,400 s gave 9.8 billion 
 1.3M responses were late, and the slowest took 343 µs. Finality had a median of 2.5 ms, a 99th percentile of 15.5 ms and a maximum of 55 ms: 2.5% of the notices were late, while the one disk also served five prunes and the history check.
 
 The script still failed, because its memory check had no samples: it looked for processes named `replica`, and `bench` starts `bench-replica` when a run has faults. It was right not to pass without samples.
+
+## The second day
+
+`879222dc` ran on a busier machine with Zen 3, and passed all three checks: the history, the backup and constant memory. It applied only 8.7 billion of 14.6 billion requests, so **neither day reached 10 billion steps.**
+[The manual](../docs/performance.md#a-whole-day) has its figures. The first day's outages were 3.0-18.7 ms after ten kills, and 6.7-11.8 ms after nine pauses.

@@ -405,7 +405,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A FIX day order of release 0.2.0 traded after the close](upgraded-day-order-trades-next-day.md)
 - [A remote client reported a restore that had not happened](abandoned-bind-discards-epochs.md)
 - [A backlog of gateway records makes every order of its session BUSY (open)](record-backlog-starves-orders.md)
-- [A remote client loops for ever at the largest step number (open)](remote-client-loops-at-largest-step.md)
+- [A remote client loops for ever at the largest step number](remote-client-loops-at-largest-step.md)
 
 ## Keys and grants
 
