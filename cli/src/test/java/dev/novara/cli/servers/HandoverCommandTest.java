@@ -2,10 +2,12 @@ package dev.novara.cli.servers;
 
 import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.novara.cli.client.ClusterLoad;
 import dev.novara.cluster.launch.LocalCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class HandoverCommandTest {
@@ -24,7 +26,10 @@ class HandoverCommandTest {
                 runNovara("handover", "--to", "sequencer" + index, "--timeout=120", "-c", file)
                     .assertSuccess())
             .startsWith("sequencer" + index + " leads");
-        assertThat(cluster.findActiveSequencer()).hasValue(index);
+        // A sequencer publishes its counters only once in each heartbeat interval.
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .untilAsserted(() -> assertThat(cluster.findActiveSequencer()).hasValue(index));
       }
       load.assertNothingIsRevoked();
     }
