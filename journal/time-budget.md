@@ -78,7 +78,7 @@ No Zen 5 machine was available again. These figures are from 32 CPUs of Zen 3, s
 | Finality, 99th percentile | 2.9, 5.2 and 6.1 ms; with 5-6% steal time 19 and 20 ms | 0.7 ms | 7.4 | |
 | Appliers | | | | They ran for 59% of the time, and waited for a CPU for 40%. |
 
-In the runs with 8% and 11% steal time, a quorum took 4-6 ms on average, and goodput was 3.2-3.9M/s. From 20% on, it was 0.1M/s or less, as admission sheds what cannot become final in 10 ms.
+In the runs with 8% and 11% steal time, a quorum took 4-6 ms on average, and goodput was 3.2-3.9M/s. From 20% on, it was about 0.1M/s or less, as admission sheds what cannot become final in 10 ms.
 Old targets now give 4.2M/s, against 4.9M/s for 0.5.0.
 
 Three pairs with the first working version, `3bd75c6`, met such a host. It gave 2.6, 0.005 and 0.004M/s, with 51,751-96,439 late responses, against 4.5, 8.8 and 6.6M/s and 913-2,706 for `c8a3a3df`. That ratio is partly the host's.
