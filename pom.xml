@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.novara</groupId>
   <artifactId>novara-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
 
   <modules>

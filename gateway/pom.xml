@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.novara</groupId>
     <artifactId>novara-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>novara-gateway</artifactId>
 

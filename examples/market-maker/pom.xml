@@ -14,7 +14,7 @@
     <dependency>
       <groupId>dev.novara</groupId>
       <artifactId>novara-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.7.0</version>
     </dependency>
   </dependencies>
 

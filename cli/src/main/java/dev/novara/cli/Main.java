@@ -61,7 +61,7 @@ import picocli.CommandLine.ScopeType;
     name = "novara",
     description = "A replicated order sequencer.",
     mixinStandardHelpOptions = true,
-    version = "novara 0.5.0",
+    version = "novara 0.7.0",
     scope = ScopeType.INHERIT)
 public final class Main {
   /** The exit code for invalid arguments and other failures that the user can correct. */

@@ -36,7 +36,9 @@ public enum StoredCluster {
    */
   VERSION_4("cluster-v4"),
   /** Release 0.5.0: the same history as {@link #VERSION_4}. */
-  VERSION_5("cluster-v5");
+  VERSION_5("cluster-v5"),
+  /** Release 0.6.0: the same history, with the FIX sessions in the log and a member list. */
+  VERSION_6("cluster-v6");
 
   private final String directoryName;
 

@@ -7,9 +7,10 @@ package dev.novara.protocol;
  */
 public record ProtocolVersions(int min, int max) {
   public static final int FIRST = 1;
+  public static final int SECOND = 2;
 
   /** Those of this build. */
-  public static final ProtocolVersions SUPPORTED = new ProtocolVersions(FIRST, 1);
+  public static final ProtocolVersions SUPPORTED = new ProtocolVersions(FIRST, 2);
 
   public boolean contains(int version) {
     return version >= min && version <= max;

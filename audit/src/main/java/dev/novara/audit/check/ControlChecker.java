@@ -37,6 +37,9 @@ final class ControlChecker {
     if (control.kind() == ControlKind.MOVE_PRICE_BAND || control.kind() == ControlKind.NO_OP) {
       return;
     }
+    if (step == 1 && control.kind() == ControlKind.START_VERSION) {
+      return;
+    }
     if (control.equals(missingBandUpgrade)) {
       missingBandUpgrade = null;
       return;

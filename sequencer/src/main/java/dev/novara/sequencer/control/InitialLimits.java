@@ -2,13 +2,14 @@ package dev.novara.sequencer.control;
 
 import dev.novara.book.VenueControls;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.VenueLimit;
 import java.util.EnumMap;
 import java.util.Map;
 
 /**
- * Logs each limit of the cluster file that the log has never set, and the interval of a price band
- * that has none. It runs on the round thread, so that these steps precede the first request of the
+ * Logs the protocol version of a new venue, each limit of the cluster file that the log has never
+ * set, and the interval of a price band that has none. It runs on the round thread, so that these steps precede the first request of the
  * epoch.
  */
 public final class InitialLimits {
@@ -29,6 +30,11 @@ public final class InitialLimits {
         enabledValues.entrySet().stream()
             .map(entry -> ControlStep.createVenueLimit(entry.getKey(), entry.getValue()))
             .toArray(ControlStep[]::new);
+  }
+
+  /** Starts the newest version. Call it instead of the next method while the log has no step. */
+  public void requestVersionStart() {
+    sink.requestControl(ControlStep.createVersionStart(ProtocolVersions.SUPPORTED.max()));
   }
 
   /** Requests the next missing limit. Call it before each round of {@code epoch}. */

@@ -71,7 +71,9 @@ public final class RoundAgent implements Agent {
       engine.deactivate();
     }
     // All other steps of the venue wait for the limits, and so for the end of that registration.
-    if (engine.getDisconnectedFirm() < 0) {
+    if (book.getLastStep() == 0) {
+      initialLimits.requestVersionStart();
+    } else if (engine.getDisconnectedFirm() < 0) {
       initialLimits.requestMissingLimit(epoch);
     }
     bandMover.sampleBook(book);
