@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a replica's replication port. docs/protocol/replication.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.consensus.codec"
-                   id="1" version="8" byteOrder="littleEndian">
+                   id="1" version="9" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -196,7 +196,24 @@
     <field name="requestId" id="1" type="int64"/>
     <field name="last" id="2" type="Flag"/>
     <field name="logComplete" id="4" type="Flag"/>
+    <field name="finalBlockIndex" id="5" type="int64" sinceVersion="9"/>
     <data name="bytes" id="3" type="varBytes"/>
+  </sbe:message>
+  <sbe:message name="ArchiveRequest" id="24" sinceVersion="9">
+    <field name="firstBlockIndex" id="1" type="int64"/>
+    <field name="lastBlockIndex" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ArchiveOffer" id="25" sinceVersion="9">
+    <field name="firstBlockIndex" id="1" type="int64"/>
+    <field name="intact" id="2" type="Flag"/>
+    <data name="fileNumbers" id="3" type="varBytes"/>
+  </sbe:message>
+  <sbe:message name="FileRequest" id="26" sinceVersion="9">
+    <field name="fileIndex" id="1" type="int32"/>
+    <field name="position" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="FileChunk" id="27" sinceVersion="9">
+    <data name="bytes" id="1" type="varBytes"/>
   </sbe:message>
 
   <!-- Operator to replica, and from there to the active sequencer -->

@@ -39,8 +39,7 @@ class KilledClusterUpgradeTest {
     Files.writeString(configFile, Files.readString(configFile).split("\\[\\[gateway]]", 2)[0]);
     try (var cluster = LocalCluster.start(configFile, directory.resolve("logs"))) {
       ClusterConfig config = cluster.getConfig();
-      assertThat(StoredCluster.removeLabels(runNovara("trades", "-c", configFile).assertSuccess()))
-          .isEqualTo(stored.readOutput("trades.csv"));
+      assertTrades(stored, runNovara("trades", "-c", configFile).assertSuccess());
       runNovara("book", "-c", configFile, "--key-of-firm", 7).assertSuccess();
       runNovara("book", "-c", configFile, "--key-of-firm", 3).assertUserError("revoked");
       LaneGrant grant = LaneGrant.read(config.keyDirectory(), 1);
@@ -73,9 +72,17 @@ class KilledClusterUpgradeTest {
         .assertSuccess();
     Files.move(archive, replica.resolve("archive"));
 
-    assertThat(
-            StoredCluster.removeLabels(runNovara("trades", "--directory", replica).assertSuccess()))
-        .isEqualTo(stored.readOutput("trades.csv"));
+    assertTrades(stored, runNovara("trades", "--directory", replica).assertSuccess());
+  }
+
+  /** Labels need the gateway's module, and GatewayUpgradeTest compares them. */
+  private static void assertTrades(StoredCluster stored, String trades) throws IOException {
+    String expected = stored.readOutput("trades.csv");
+    assertThat(StoredCluster.removeLabels(trades))
+        .isEqualTo(
+            stored == StoredCluster.VERSION_6
+                ? expected.replaceAll("(,[^,\n]*){4}\n", "\n")
+                : expected);
   }
 
   /** The upgrade logs the price band's new rule, and each sequencer logs the grant of lane 1. */
@@ -85,8 +92,12 @@ class KilledClusterUpgradeTest {
     long firstStep = Long.parseLong(storedBook.split("[ ,]", 4)[2]) + 1;
     List<String> rows =
         runNovara("tail", "-c", configFile, "--from", firstStep).assertSuccess().lines().toList();
-    assertThat(rows.get(1)).contains("set_price_band");
-    assertThat(rows.stream().skip(2)).isNotEmpty().allMatch(row -> row.contains("grant_lane"));
+    if (stored == StoredCluster.VERSION_6) {
+      assertThat(rows.stream().skip(1)).allMatch(row -> row.contains("grant_lane"));
+    } else {
+      assertThat(rows.get(1)).contains("set_price_band");
+      assertThat(rows.stream().skip(2)).isNotEmpty().allMatch(row -> row.contains("grant_lane"));
+    }
     // The first line of each output has the final step.
     assertThat(
             runNovara("book", "-c", configFile, "--key-of-firm", 1).assertSuccess().lines().skip(1))

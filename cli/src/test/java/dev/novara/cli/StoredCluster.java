@@ -37,7 +37,7 @@ public enum StoredCluster {
   VERSION_4("cluster-v4"),
   /** Release 0.5.0: the same history as {@link #VERSION_4}. */
   VERSION_5("cluster-v5"),
-  /** Release 0.6.0: the same history, with the FIX sessions in the log and a member list. */
+  /** Release 0.6.0: the same history, with the FIX sessions in the log and in a cache. */
   VERSION_6("cluster-v6");
 
   private final String directoryName;
@@ -68,7 +68,8 @@ public enum StoredCluster {
     // No test has reserved the default ingress port.
     return Files.writeString(
         configFile,
-        text.replace("[[gateway]]", "[[gateway]]\ningress_ports = [" + ports.next() + "]"));
+        text.replaceAll("(?m)^ingress_ports = .*\n", "")
+            .replace("[[gateway]]", "[[gateway]]\ningress_ports = [" + ports.next() + "]"));
   }
 
   String readOutput(String name) throws IOException {

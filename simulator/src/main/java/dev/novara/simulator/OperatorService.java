@@ -6,6 +6,7 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
@@ -120,7 +121,11 @@ final class OperatorService extends Service {
     for (long number = 1; number <= log.getLastStep(); number++) {
       FinalLog.Step step = log.getStep(number);
       ControlStep control = decodeControl(step.input());
-      if (!missingLimits.isEmpty()) {
+      if (number == 1) {
+        if (!ControlStep.createVersionStart(ProtocolVersions.SUPPORTED.max()).equals(control)) {
+          throw new Violation(Kind.DIVERGENCE, step + " does not start the protocol version");
+        }
+      } else if (!missingLimits.isEmpty()) {
         if (!missingLimits.remove(control)) {
           throw new Violation(Kind.DIVERGENCE, step + " precedes " + missingLimits);
         }

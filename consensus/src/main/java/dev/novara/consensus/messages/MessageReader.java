@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import dev.novara.consensus.codec.ControlRequestDecoder;
 import dev.novara.consensus.codec.MessageHeaderDecoder;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * read beyond the frame. One thread uses an instance.
  */
 public final class MessageReader {
+  /** The schema version of protocol version 1. */
+  private static final int OLDEST_VERSION = 8;
+
   private final UnsafeBuffer frame = new UnsafeBuffer(new byte[0]);
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private final BlockValidator validator = new BlockValidator();
@@ -37,9 +41,9 @@ public final class MessageReader {
     if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
       throw new MalformedDataException("message has the unknown schema id " + header.schemaId());
     }
-    if (header.version() < MessageHeaderDecoder.SCHEMA_VERSION) {
+    if (header.version() < OLDEST_VERSION) {
       throw new UnsupportedVersionException(
-          "replication message", header.version(), MessageHeaderDecoder.SCHEMA_VERSION);
+          "replication message", header.version(), OLDEST_VERSION);
     }
     return header.templateId();
   }
@@ -48,11 +52,24 @@ public final class MessageReader {
   public <T extends MessageDecoderFlyweight> T readFields(T decoder) {
     position = MessageHeaderDecoder.ENCODED_LENGTH;
     int blockLength = header.blockLength();
-    checkAvailable(0, decoder.sbeBlockLength(), blockLength);
+    checkAvailable(
+        0,
+        header.version() == OLDEST_VERSION
+            ? getOldestBlockLength(decoder)
+            : decoder.sbeBlockLength(),
+        blockLength);
     checkAvailable(position, blockLength, frame.capacity());
     decoder.wrap(frame, position, blockLength, header.version());
     dataEnd = position + blockLength;
     return decoder;
+  }
+
+  /** Each message with appended fields has a case, with the offset of the first of them. */
+  private static int getOldestBlockLength(MessageDecoderFlyweight decoder) {
+    return switch (decoder.sbeTemplateId()) {
+      case SnapshotChunkDecoder.TEMPLATE_ID -> SnapshotChunkDecoder.finalBlockIndexEncodingOffset();
+      default -> decoder.sbeBlockLength();
+    };
   }
 
   /** Moves to the next variable-length field, which the methods below read. */

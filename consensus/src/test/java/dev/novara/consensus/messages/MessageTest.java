@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.codec.PollReportDecoder;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
@@ -55,7 +56,7 @@ class MessageTest {
         .epoch(3)
         .state(ReplicaState.SYNCED);
 
-    assertThat(captureFrame()).isEqualTo(VOTE_FRAME);
+    assertThat(captureFrame()).isEqualTo(toVersion9(VOTE_FRAME));
     assertThat(wrapFrame(VOTE_FRAME)).isEqualTo(VoteDecoder.TEMPLATE_ID);
     assertThat(reader.readFields(new VoteDecoder()).hashPrefix()).isEqualTo(-2);
   }
@@ -64,7 +65,7 @@ class MessageTest {
   void aHistoryUpdateKeepsItsLayout() {
     writer.writeHistoryUpdate(0, HISTORY.entries(), true);
 
-    assertThat(captureFrame()).isEqualTo(HISTORY_FRAME);
+    assertThat(captureFrame()).isEqualTo(toVersion9(HISTORY_FRAME));
     assertThat(readHistory(HISTORY_FRAME)).isEqualTo(HISTORY);
   }
 
@@ -118,7 +119,7 @@ class MessageTest {
 
   @Test
   void fieldsThatALaterVersionHasAppendedAreSkipped() {
-    String frame = "0700010001000900" + "00000000" + "01" + "abcd" + HISTORY_FRAME.substring(26);
+    String frame = "0700010001000a00" + "00000000" + "01" + "abcd" + HISTORY_FRAME.substring(26);
 
     assertThat(readHistory(frame)).isEqualTo(HISTORY);
   }
@@ -128,6 +129,25 @@ class MessageTest {
     assertThatThrownBy(() -> wrapFrame("04000c0001000100"))
         .isInstanceOf(UnsupportedVersionException.class)
         .hasMessageContainingAll("version 8", "version 1");
+  }
+
+  @Test
+  void onlyAMessageOfVersion8MayLackItsAppendedFields() {
+    String frame = "0a00170001000800" + "0700000000000000" + "0101" + "01000000" + "2a";
+
+    wrapFrame(frame);
+    assertThat(reader.readFields(new SnapshotChunkDecoder()).finalBlockIndex())
+        .isEqualTo(SnapshotChunkDecoder.finalBlockIndexNullValue());
+    reader.beginData();
+    assertThat(reader.readBytes()).containsExactly(42);
+
+    wrapFrame(toVersion9(frame));
+    assertThatThrownBy(() -> reader.readFields(new SnapshotChunkDecoder()))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  private static String toVersion9(String frame) {
+    return frame.substring(0, 12) + "0900" + frame.substring(16);
   }
 
   private EpochHistory readHistory(String frame) {

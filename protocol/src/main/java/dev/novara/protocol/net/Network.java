@@ -1,5 +1,6 @@
 package dev.novara.protocol.net;
 
+import dev.novara.protocol.ProtocolVersions;
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 
@@ -47,6 +48,11 @@ public interface Network extends AutoCloseable {
     /** Returns the step for which the key of an inbound peer was issued, or 0 for a first key. */
     default long getPeerKeyStep() {
       return 0;
+    }
+
+    /** Returns the highest protocol version of both ends, from {@code onConnected} on. */
+    default int getCommonVersion() {
+      return ProtocolVersions.SUPPORTED.max();
     }
 
     /** Queues one whole frame. Returns false if the connection is not open or its queue is full. */

@@ -50,6 +50,11 @@ final class TcpConnection implements Network.Connection {
   }
 
   @Override
+  public int getCommonVersion() {
+    return handshake.getCommonVersion();
+  }
+
+  @Override
   public long getPeerKeyStep() {
     return handshake.getPeerKeyStep();
   }

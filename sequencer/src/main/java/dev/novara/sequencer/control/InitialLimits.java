@@ -9,8 +9,8 @@ import java.util.Map;
 
 /**
  * Logs the protocol version of a new venue, each limit of the cluster file that the log has never
- * set, and the interval of a price band that has none. It runs on the round thread, so that these steps precede the first request of the
- * epoch.
+ * set, and the interval of a price band that has none. It runs on the round thread, so that these
+ * steps precede the first request of the epoch.
  */
 public final class InitialLimits {
   private final ControlStep[] steps;
