@@ -4,6 +4,7 @@ import dev.novara.book.VenueControls;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class ControlSubmitter {
   private final VenueStepSink sink;
   private @Nullable CommitListener openListener;
   private long previousStep;
+  private long bandResetCount;
 
   ControlSubmitter(VenueControls controls, VenueStepSink sink) {
     this.controls = controls;
@@ -32,7 +34,19 @@ final class ControlSubmitter {
 
   /** Returns false while another step of the venue is open. */
   boolean trySubmit(ControlStep control, CommitListener listener) {
-    return trySubmit(() -> sink.requestControl(control), listener);
+    return trySubmit(
+        () -> sink.requestControl(control),
+        (step, resultCode) -> {
+          if (resetsBand(control.kind()) && !ResultCode.isRejection(resultCode)) {
+            bandResetCount++;
+          }
+          listener.onCommit(step, resultCode);
+        });
+  }
+
+  /** Returns the count of committed controls that have set the price band or halted the venue. */
+  long getBandResetCount() {
+    return bandResetCount;
   }
 
   /**
@@ -56,6 +70,12 @@ final class ControlSubmitter {
     }
     openListener = listener;
     return true;
+  }
+
+  private static boolean resetsBand(ControlKind kind) {
+    return kind == ControlKind.SET_PRICE_BAND
+        || kind == ControlKind.HALT
+        || kind == ControlKind.CLOSE;
   }
 
   void poll() {

@@ -8,8 +8,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Logs {@link ControlKind#MOVE_PRICE_BAND} once all samples of the book in one interval of logged
- * time require a move in the same direction. Each move and each epoch restarts the interval. The
- * round thread calls {@link #sampleBook}, and the replication thread the other methods.
+ * time require a move in the same direction. Each move, epoch, halt and setting of the band
+ * restarts the interval. The round thread calls {@link #sampleBook}, and the replication thread the
+ * other methods.
  */
 public final class PriceBandMover {
   private static final long SAMPLE_INTERVAL_MICROS = 100_000;
@@ -30,8 +31,9 @@ public final class PriceBandMover {
 
   private long directionStartMicros;
   private boolean isMoveOpen;
+  private long bandResetCount;
 
-  /** Whether the last sample was requested after the last move and the start of the epoch. */
+  /** Whether the last sample was requested after the last restart of the interval. */
   private boolean isSampleCurrent;
 
   PriceBandMover(VenueControls controls, ControlSubmitter submitter) {
@@ -50,6 +52,11 @@ public final class PriceBandMover {
 
   /** Returns the count of submitted steps. */
   int poll(long logTimeMicros) {
+    // The submitter takes no move while a control is open, so none can follow an uncounted one.
+    if (bandResetCount != submitter.getBandResetCount()) {
+      bandResetCount = submitter.getBandResetCount();
+      isSampleCurrent = false;
+    }
     if (isMoveOpen
         || (isSampleCurrent && logTimeMicros - requestMicros < SAMPLE_INTERVAL_MICROS)
         || isSampleRequested) {

@@ -19,6 +19,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PriceBandMoverTest {
   private final OrderBook book = new OrderBook(new VenueSettings(1, 1, 10));
@@ -85,6 +87,29 @@ class PriceBandMoverTest {
     assertThat(collectMoves(60_000)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 5050, 5095})
+  void settingTheBandDiscardsTheSamples(int delayMillis) {
+    applyLimit(BUY, 1);
+    assertThat(collectMoves(delayMillis)).isEmpty();
+    submitControl(ControlStep.createVenueLimit(VenueLimit.PRICE_BAND_BPS, 1000));
+    applyLimit(BUY, 2000);
+    applyLimit(SELL, 2000);
+    assertThat(collectMoves(BAND_INTERVAL_MILLIS)).isEmpty();
+    assertThat(book.getBandReferencePrice()).isEqualTo(2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2050, 5050})
+  void haltBetweenTwoSamplesRestartsTheInterval(int delayMillis) {
+    applyLimit(BUY, 1);
+    assertThat(collectMoves(delayMillis)).isEmpty();
+    submitControl(ControlStep.create(ControlKind.HALT, 0));
+    submitControl(ControlStep.create(ControlKind.RESUME, 0));
+    assertThat(collectMoves(BAND_INTERVAL_MILLIS)).isEmpty();
+    assertThat(collectMoves(300)).containsExactly(900);
+  }
+
   @Test
   void zeroIntervalStopsTheMoves() {
     sink.requestControl(new ControlStep(ControlKind.SET_PRICE_BAND, 0, 0, 1000));
@@ -107,6 +132,11 @@ class PriceBandMoverTest {
       }
     }
     return prices;
+  }
+
+  private void submitControl(ControlStep control) {
+    assertThat(submitter.trySubmit(control, (_, _) -> {})).isTrue();
+    submitter.poll();
   }
 
   private boolean applyVenueStep(long... words) {
