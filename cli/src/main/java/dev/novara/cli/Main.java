@@ -38,6 +38,7 @@ import dev.novara.cluster.command.ReplicaCommand;
 import dev.novara.cluster.command.SequencerCommand;
 import dev.novara.cluster.command.ServeCommand;
 import dev.novara.cluster.config.UserPaths;
+import dev.novara.platform.log.LogLineFormatter;
 import dev.novara.platform.log.StandardError;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
@@ -50,6 +51,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.logging.LogManager;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -66,8 +68,6 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
   /** The exit code for invalid arguments and other failures that the user can correct. */
   public static final int EXIT_USER_ERROR = 2;
-
-  private static final String LOG_FORMAT = "%1$tFT%1$tT.%1$tL%1$tz %4$s %5$s%6$s%n";
 
   private static final List<Class<?>> COMMANDS =
       List.of(
@@ -109,14 +109,22 @@ public final class Main {
 
   private Main() {}
 
-  /** Keeps its handlers during shutdown, so that an orderly stop is logged. */
+  /**
+   * Selects the format, and keeps its handlers during shutdown, so that an orderly stop is logged.
+   */
   public static final class PersistentLogManager extends LogManager {
     @Override
     public void reset() {}
+
+    @Override
+    public @Nullable String getProperty(String name) {
+      return name.equals("java.util.logging.ConsoleHandler.formatter")
+          ? LogLineFormatter.class.getName()
+          : super.getProperty(name);
+    }
   }
 
   public static void main(String[] arguments) {
-    System.setProperty("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
     System.setProperty("java.util.logging.manager", PersistentLogManager.class.getName());
     List<Class<?>> commands = selectCommands(arguments);
     if (commands.stream().allMatch(Main::isServer)) {

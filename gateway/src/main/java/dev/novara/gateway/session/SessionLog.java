@@ -34,7 +34,7 @@ public final class SessionLog implements Log {
     if (errorCount < MAX_ERROR_COUNT && !IS_MUTED.isBound()) {
       errorCount++;
       String summary = text.replaceFirst("(?s)(: *)?([0-9]+=[^=\u0001]*)?\u0001.*", "");
-      LOGGER.log(Level.WARNING, name + ": " + summary.replaceAll("\\P{Print}", "|"));
+      LOGGER.log(Level.WARNING, name + ": " + summary);
     }
   }
 
