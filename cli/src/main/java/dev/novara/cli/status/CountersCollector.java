@@ -13,12 +13,15 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Reads the counters files of this host's processes at each scrape. A series for each lane or firm
- * would tell any reader who sent a step, so by default each such family becomes one series: the sum
- * of counters, or the maximum of gauges.
+ * Reads the counters files of this host's processes at each scrape. A series for each lane, firm or
+ * shard would tell any reader who sent a step, so by default each such family becomes one series:
+ * the sum of counters, or the maximum of gauges.
  */
 public final class CountersCollector implements MultiCollector {
-  private static final Set<String> PARTICIPANT_LABELS = Set.of("lane", "firm");
+  private static final Set<String> PARTICIPANT_LABELS = Set.of("lane", "firm", "shard");
+
+  /** No firm changes it, and an alert needs each shard's value. */
+  private static final String SHARD_LINK_COUNTER = "ingress_gateways";
 
   private final ClusterConfig config;
   private final boolean exposesLanes;
@@ -52,9 +55,7 @@ public final class CountersCollector implements MultiCollector {
             LabelledName name = LabelledName.parse(text);
             Labels.Builder labels =
                 Labels.builder().label(MetricFamily.PROCESS_LABEL, member.getName());
-            name.labels().entrySet().stream()
-                .filter(label -> exposesLanes || !PARTICIPANT_LABELS.contains(label.getKey()))
-                .forEach(label -> labels.label(label.getKey(), label.getValue()));
+            selectLabels(name, exposesLanes).forEach(labels::label);
             familiesByName
                 .computeIfAbsent(name.name(), MetricFamily::new)
                 .addSample(labels.build(), value);
@@ -63,5 +64,13 @@ public final class CountersCollector implements MultiCollector {
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     familiesByName.values().forEach(family -> snapshots.metricSnapshot(family.createSnapshot()));
     return snapshots.build();
+  }
+
+  static Map<String, String> selectLabels(LabelledName name, boolean exposesLanes) {
+    Map<String, String> labels = new LinkedHashMap<>(name.labels());
+    if (!exposesLanes && !name.name().equals(SHARD_LINK_COUNTER)) {
+      labels.keySet().removeAll(PARTICIPANT_LABELS);
+    }
+    return labels;
   }
 }

@@ -37,9 +37,15 @@ final class MetricFamily {
     isMonotonic = counterName.endsWith(COUNTER_SUFFIX);
   }
 
-  /** Samples with equal labels become one: the sum of counters, or the maximum of gauges. */
+  /**
+   * Samples with equal labels become one: the sum of counters and sessions, or the maximum of other
+   * gauges.
+   */
   void addSample(Labels labels, long value) {
-    samples.merge(labels, value, isMonotonic ? Long::sum : Long::max);
+    samples.merge(
+        labels,
+        value,
+        isMonotonic || counterName.equals("ingress_sessions") ? Long::sum : Long::max);
   }
 
   MetricSnapshot createSnapshot() {
