@@ -1,14 +1,12 @@
 package dev.novara.client;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.novara.client.remote.codec.LogonEncoder;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.Ranges;
+import dev.novara.protocol.runtime.PasswordFile;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -35,7 +33,7 @@ public record RemoteConfig(
           TradingConfig.parseAddresses("gateway", gateways),
           Path.of(certificateFile),
           firm,
-          Files.readString(Path.of(passwordFile), ISO_8859_1).strip());
+          PasswordFile.readPassword(Path.of(passwordFile)));
     } catch (IOException exception) {
       throw IoErrors.createException("cannot read " + passwordFile, exception);
     }

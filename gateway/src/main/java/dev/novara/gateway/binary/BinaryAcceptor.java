@@ -7,6 +7,7 @@ import dev.novara.client.remote.codec.LoggedOnEncoder;
 import dev.novara.client.remote.codec.LogonDecoder;
 import dev.novara.gateway.transport.LogonListener;
 import dev.novara.gateway.transport.Passwords;
+import dev.novara.gateway.transport.SessionPassword;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -30,11 +31,11 @@ final class BinaryAcceptor implements AutoCloseable {
     final ByteStream stream;
     final MessageReader reader;
     volatile boolean isRevoked;
-    private final String password;
+    private final SessionPassword password;
 
     private Login(int firm, String password, ByteStream stream, MessageReader reader) {
       this.firm = firm;
-      this.password = password;
+      this.password = new SessionPassword(passwords, firm, password);
       this.stream = stream;
       this.reader = reader;
     }
@@ -83,7 +84,8 @@ final class BinaryAcceptor implements AutoCloseable {
     listener.close();
   }
 
-  private void logOn(SocketChannel socket, Consumer<Login> handler) throws IOException {
+  private void logOn(SocketChannel socket, Consumer<Login> handler)
+      throws IOException, InterruptedException {
     SSLEngine engine = tlsContext.createSSLEngine();
     engine.setUseClientMode(false);
     ByteStream stream = TlsStream.runHandshake(socket, engine);
@@ -93,9 +95,10 @@ final class BinaryAcceptor implements AutoCloseable {
     try {
       reader.waitForMessage(stream);
       LogonDecoder logon = reader.decode(new LogonDecoder());
-      login = new Login(logon.firm(), logon.password(), stream, reader);
+      String password = logon.password();
+      login = new Login(logon.firm(), password, stream, reader);
       reader.consumeMessage();
-      if (!isServed.test(login.firm) || !passwords.isValid(login.firm, login.password)) {
+      if (!isServed.test(login.firm) || !passwords.verifyLogon(login.firm, password)) {
         throw new ProtocolException(
             "firm " + login.firm + " is not on a network lane, or its password is wrong");
       }
@@ -133,7 +136,7 @@ final class BinaryAcceptor implements AutoCloseable {
 
   private void checkPasswords() {
     for (Login login : logins) {
-      if (listener.isRevoked(passwords, login.firm, login.password)) {
+      if (listener.pollRevocation(login.password)) {
         login.isRevoked = true;
       }
     }

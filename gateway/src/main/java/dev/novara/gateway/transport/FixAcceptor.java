@@ -43,9 +43,11 @@ public final class FixAcceptor implements AutoCloseable {
   private final SessionHandler dropCopies;
   private final int laneCount;
   private final LogonListener listener;
-  private final Map<Connection, Logon> logons = new ConcurrentHashMap<>();
+  private final Map<Connection, Login> logins = new ConcurrentHashMap<>();
   private final AgentThreads threads = new AgentThreads();
   private final List<SocketAgent> agents = new ArrayList<>();
+
+  private record Login(Logon logon, SessionPassword password) {}
 
   public FixAcceptor(
       InetSocketAddress address,
@@ -86,28 +88,28 @@ public final class FixAcceptor implements AutoCloseable {
     Set.copyOf(agentsByLane.values()).forEach(SessionHandler::postShutdown);
     dropCopies.postShutdown();
     long deadlineNanos = System.nanoTime() + LOGOUT_TIMEOUT.toNanos();
-    while (!logons.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+    while (!logins.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }
-    logons.keySet().forEach(Connection::abort);
+    logins.keySet().forEach(Connection::abort);
     threads.close();
   }
 
   private void checkPasswords() {
-    logons.forEach(
-        (connection, logon) -> {
-          if (listener.isRevoked(selectPasswords(logon), logon.firm(), logon.password())) {
+    logins.forEach(
+        (connection, login) -> {
+          if (listener.pollRevocation(login.password)) {
             connection.abort();
           }
         });
   }
 
-  private void checkPassword(Logon logon) throws ProtocolException {
+  private void checkPassword(Logon logon) throws ProtocolException, InterruptedException {
     String failure = "firm " + logon.firm() + " is not served here, or its Password(554) is wrong";
     try {
       if (logon.firm() < Limits.MAX_FIRMS
           && agentsByLane.containsKey(logon.firm() % laneCount)
-          && selectPasswords(logon).isValid(logon.firm(), logon.password())) {
+          && selectPasswords(logon).verifyLogon(logon.firm(), logon.password())) {
         return;
       }
     } catch (IOException exception) {
@@ -122,7 +124,8 @@ public final class FixAcceptor implements AutoCloseable {
 
   private synchronized void addConnection(Connection connection, Logon logon)
       throws ProtocolException {
-    if (logons.values().stream()
+    if (logins.values().stream()
+            .map(Login::logon)
             .filter(
                 other -> other.firm() == logon.firm() && other.isDropCopy() == logon.isDropCopy())
             .count()
@@ -130,10 +133,12 @@ public final class FixAcceptor implements AutoCloseable {
       throw new ProtocolException(
           "firm " + logon.firm() + " has " + MAX_CONNECTIONS_PER_FIRM + " connections");
     }
-    logons.put(connection, logon);
+    var password = new SessionPassword(selectPasswords(logon), logon.firm(), logon.password());
+    logins.put(connection, new Login(logon, password));
   }
 
-  private void serveSocket(SocketChannel channel, Future<?> logonTimeout) throws IOException {
+  private void serveSocket(SocketChannel channel, Future<?> logonTimeout)
+      throws IOException, InterruptedException {
     SSLEngine engine = tlsContext.createSSLEngine();
     engine.setUseClientMode(false);
     TlsStream stream = TlsStream.runHandshake(channel, engine, "TLSv1.3", "TLSv1.2");
@@ -190,7 +195,7 @@ public final class FixAcceptor implements AutoCloseable {
 
     @Override
     public void onEnd(Connection connection, String reason) {
-      logons.remove(connection);
+      logins.remove(connection);
       sessions.postEndOfInput(firm, connection, reason);
     }
   }

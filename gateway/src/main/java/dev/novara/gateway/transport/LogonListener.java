@@ -53,6 +53,10 @@ public final class LogonListener implements AutoCloseable {
   private final AtomicInteger warningCount = new AtomicInteger();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
+  /** A read of a password can block, which must not delay the timeouts of {@link #timer}. */
+  private final ScheduledExecutorService passwordTimer =
+      Executors.newSingleThreadScheduledExecutor();
+
   public LogonListener(InetSocketAddress address) {
     try {
       serverSocket = ServerSocketChannel.open();
@@ -62,17 +66,14 @@ public final class LogonListener implements AutoCloseable {
     }
   }
 
-  /** Starts to accept connections, and runs {@code periodicTask} once a second. */
-  public void start(String threadName, Handler handler, Runnable periodicTask) {
-    var unused =
-        timer.scheduleWithFixedDelay(
-            () -> {
-              warningCount.set(0);
-              periodicTask.run();
-            },
-            1,
-            1,
-            TimeUnit.SECONDS);
+  /** Starts to accept connections, and runs {@code passwordCheck} in each read interval. */
+  public void start(String threadName, Handler handler, Runnable passwordCheck) {
+    var unusedReset =
+        timer.scheduleWithFixedDelay(() -> warningCount.set(0), 1, 1, TimeUnit.SECONDS);
+    long intervalMillis = Passwords.READ_INTERVAL.toMillis();
+    var unusedCheck =
+        passwordTimer.scheduleWithFixedDelay(
+            passwordCheck, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     Thread.ofPlatform().name(threadName).start(() -> acceptConnections(handler));
   }
 
@@ -85,10 +86,11 @@ public final class LogonListener implements AutoCloseable {
     removeUnauthenticatedSocket(socket);
   }
 
-  /** Returns whether a password that was right no longer is. */
-  public boolean isRevoked(Passwords passwords, int firm, String password) {
+  /** See {@link SessionPassword#pollRevocation}. A read error is no revocation. */
+  public boolean pollRevocation(SessionPassword password) {
+    int firm = password.firm;
     try {
-      if (passwords.isValid(firm, password)) {
+      if (!password.pollRevocation()) {
         return false;
       }
       LOGGER.log(Level.WARNING, "the password of firm " + firm + " was revoked");
@@ -103,6 +105,7 @@ public final class LogonListener implements AutoCloseable {
   public void close() {
     CloseHelper.quietClose(serverSocket);
     timer.shutdownNow();
+    passwordTimer.shutdownNow();
   }
 
   Future<?> scheduleClose(SocketChannel socket, Duration timeout) {

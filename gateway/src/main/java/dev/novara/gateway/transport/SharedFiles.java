@@ -24,16 +24,18 @@ public record SharedFiles(Path certificateFile, SSLContext tlsContext, Passwords
     ClusterConfig.Gateway first = hasOwnFiles ? own : config.gateways().getFirst();
     Path directory = first.directory();
     Path certificateFile = directory.resolve("tls.crt");
-    var passwords = new Passwords(directory.resolve("passwords"));
-    if (!own.host().equals(first.host())) {
-      if (Files.notExists(certificateFile)) {
-        throw new NovaraException(
-            "copy tls.crt, tls.key and passwords from %s on %s, where gateway 0 creates them"
-                .formatted(directory, first.host()));
-      }
+    Path passwordDirectory = directory.resolve("passwords");
+    var passwords = new Passwords(passwordDirectory);
+    boolean isCopy = !own.host().equals(first.host());
+    if (isCopy && (Files.notExists(certificateFile) || Files.notExists(passwordDirectory))) {
+      throw new NovaraException(
+          "copy tls.crt, tls.key and passwords from %s on %s, where gateway 0 creates them"
+              .formatted(directory, first.host()));
+    }
+    PrivateDirectories.createConfidentialDirectory(passwordDirectory);
+    if (isCopy) {
       return new SharedFiles(certificateFile, TlsFiles.loadContext(directory), passwords);
     }
-    PrivateDirectories.createConfidentialDirectory(directory.resolve("passwords"));
     // Gateways of one host start at the same time.
     try (var lockFile =
         FileChannel.open(

@@ -2,6 +2,7 @@ package dev.novara.gateway.transport;
 
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.AtomicFiles;
+import dev.novara.protocol.runtime.PrivateDirectories;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -72,6 +73,7 @@ public final class TlsFiles {
         createFiles(newCertificateFile, keyFile, hosts);
         AtomicFiles.renameDurably(newCertificateFile, certificateFile);
       }
+      PrivateDirectories.removeOthersPermissions(keyFile);
       Certificate[] chain;
       try (InputStream input = Files.newInputStream(certificateFile)) {
         chain =
