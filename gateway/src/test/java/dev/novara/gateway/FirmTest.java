@@ -232,7 +232,7 @@ final class FirmTest extends InProcessFirmFixture {
 
   @Test
   void aRestoreRequiresOneReset() throws Exception {
-    subject.firm.handleRestore();
+    subject.firm.handleRestore(false);
     subject.close();
     subject = new InProcessFirm(directory, INSTRUMENT);
     subject.logOn("34=1", "35=5");

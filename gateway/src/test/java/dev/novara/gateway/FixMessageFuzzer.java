@@ -84,7 +84,7 @@ public final class FixMessageFuzzer {
       assertThat(command.quantity()).isPositive();
       assertThat(command.price() > 0).isEqualTo(command.type() != RequestType.MARKET);
     }
-    var reports = new Reports(_ -> INSTRUMENT, () -> 0);
+    var reports = new Reports(_ -> INSTRUMENT, () -> 0, 1);
     var stamp = reports.createStamp("0");
     for (Message report :
         List.of(

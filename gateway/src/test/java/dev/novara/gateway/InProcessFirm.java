@@ -210,6 +210,16 @@ public final class InProcessFirm implements Firm.Venue, AutoCloseable {
   }
 
   @Override
+  public boolean hasLogonSince(long nanos) {
+    return false;
+  }
+
+  @Override
+  public long getOwnerId() {
+    return 1;
+  }
+
+  @Override
   public void runAfterCommit(Runnable action) {
     action.run();
   }

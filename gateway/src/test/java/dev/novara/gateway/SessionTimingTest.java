@@ -6,7 +6,12 @@ import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.protocol.ResultCode.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.gateway.orders.FinalStep;
+import dev.novara.gateway.transport.Connection;
+import dev.novara.gateway.transport.Logon;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ExpectedToFail;
+import java.net.Socket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +41,45 @@ final class SessionTimingTest extends InProcessFirmFixture {
     String gapFillFields = isGapFill ? " 43=Y 123=Y 122=" + time : "";
     subject.receive("35=4 34=2 36=3 52=" + time + gapFillFields, "150=8 58=stale");
     assertThat(subject.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDelayOfALogonIsNoClockOffset(boolean isAnswered) throws Exception {
+    long acceptNanos = subject.nowNanos;
+    subject.nowNanos += 7_000_000_000L;
+    subject.connection = new Connection(new Socket(), null);
+    subject.firm.session.connect(
+        subject.connection,
+        Logon.parse(createReceivedMessage("35=A 34=1 49=FIRM1 98=0 108=30"), acceptNanos));
+    subject.expectMessages("35=A");
+    String id = getValue(subject.receive(ORDER + "34=2 11=a", "35=1").getFirst(), 112);
+    if (isAnswered) {
+      subject.receive("35=0 34=3 112=" + id);
+    } else {
+      subject.advanceClock(1000, "150=8 58=stale");
+    }
+    assertThat(subject.requests).hasSize(isAnswered ? 1 : 0);
+  }
+
+  @Test
+  void theDelayOfAResetInASessionIsNoClockOffset() throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.nowNanos += 7_000_000_000L;
+    subject.receive("35=A 34=1 98=0 108=30 141=Y", "35=A");
+    subject.receive(ORDER + "34=2 11=a", "150=8 58=stale");
+  }
+
+  @Test
+  void aQueuedVenueStatusEndsWithItsSession() throws Exception {
+    subject.logOn("34=1 7006=Y", "35=A");
+    subject.firm.sessionStore.startPossibleResends();
+    var halt = new FinalStep(InProcessFirm.NUMBER, 1, 1, 1);
+    halt.control = ControlKind.HALT;
+    assertThat(subject.firm.continueStep(halt)).isTrue();
+    assertThat(subject.firm.sessionStore.hasUnsentReports()).isTrue();
+    subject.disconnect();
+    subject.logOn("34=2 7006=Y", "35=A");
   }
 
   @Test

@@ -92,6 +92,10 @@ record GatewayTable(
     return requireNonNullElse(lanes, List.of());
   }
 
+  private String getSymbol() {
+    return requireNonNullElse(symbol, ClusterConfig.Gateway.DEFAULT_SYMBOL);
+  }
+
   private int countShards() {
     return ingressPorts == null ? 1 : ingressPorts.size();
   }
@@ -99,6 +103,9 @@ record GatewayTable(
   private void checkAgainstFirst(String prefix, GatewayTable first) {
     if (convertTickSize(tickSize).compareTo(convertTickSize(first.tickSize)) != 0) {
       throw new NovaraException(prefix + "tick_size must equal that of gateway[0]");
+    }
+    if (!getSymbol().equals(first.getSymbol())) {
+      throw new NovaraException(prefix + "symbol must equal that of gateway[0]");
     }
     if (!Objects.equals(currency, first.currency)) {
       throw new NovaraException(prefix + "currency must equal that of gateway[0]");
@@ -126,7 +133,7 @@ record GatewayTable(
         port,
         directory,
         listLanes(),
-        requireNonNullElse(symbol, ClusterConfig.Gateway.DEFAULT_SYMBOL),
+        getSymbol(),
         requireNonNullElse(currency, ""),
         convertTickSize(tickSize),
         requireNonNullElse(cpus, List.of()),

@@ -147,6 +147,10 @@ class ClusterFileTest {
     assertThatThrownBy(
             () -> readVariant(text -> text + first + currency + table.formatted(7411, "1")))
         .hasMessageEndingWith("gateway[1].currency must equal that of gateway[0]");
+    String symbol = "symbol = \"ACME\"\n";
+    assertThatThrownBy(
+            () -> readVariant(text -> text + first + symbol + table.formatted(7411, "1")))
+        .hasMessageEndingWith("gateway[1].symbol must equal that of gateway[0]");
   }
 
   @Test

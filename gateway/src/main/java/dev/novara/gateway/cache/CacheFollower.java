@@ -5,9 +5,11 @@ import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.gateway.log.FeedStallDetector;
 import dev.novara.gateway.log.FinalLog;
 import dev.novara.gateway.log.FinalStepReader;
+import dev.novara.gateway.session.SessionStore;
 import dev.novara.gateway.store.Commit;
 import dev.novara.gateway.store.CommitCodec;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
@@ -98,6 +100,11 @@ public final class CacheFollower implements AutoCloseable {
   /** Returns the id that the last restore has given the log. A step must be final. */
   public long getIncarnation() {
     return epochs.getIncarnation(epochs.getLastEpoch());
+  }
+
+  /** Returns whether the log was ever restored from a backup. A step must be final. */
+  public boolean isLogRestored() {
+    return Incarnations.getGeneration(epochs.getLastEpoch()) > 0;
   }
 
   /** Returns whether the caches have had all final steps within the last second. */
@@ -212,6 +219,9 @@ public final class CacheFollower implements AutoCloseable {
       Commit commit =
           firm.addRecord(entry.step(), entry.record(), records -> decodeCommit(number, records));
       if (commit != null) {
+        if (SessionStore.hasLogon(commit)) {
+          firm.recordLogon(clock.nanoTime());
+        }
         listener.onCommit(number, commit);
       }
     }

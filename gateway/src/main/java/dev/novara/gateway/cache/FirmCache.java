@@ -66,6 +66,9 @@ public final class FirmCache implements Store.FinalState {
 
   private long bindCount;
 
+  /** When this process applied the last commit that accepted a Logon, or null. */
+  private @Nullable Long logonNanos;
+
   FirmCache(int firm, WriteBuffer buffer) {
     this.firm = firm;
     this.buffer = buffer;
@@ -99,6 +102,15 @@ public final class FirmCache implements Store.FinalState {
   /** Returns the last step up to which the queue has omitted other programs' orders. */
   public long getForeignOrderStep() {
     return summary.foreignOrderStep;
+  }
+
+  /** Returns whether it has applied a commit that accepted a Logon after {@code nanos}. */
+  public boolean hasLogonSince(long nanos) {
+    return logonNanos != null && logonNanos - nanos > 0;
+  }
+
+  void recordLogon(long nowNanos) {
+    logonNanos = nowNanos;
   }
 
   public long getFirstStepIndex() {

@@ -75,9 +75,7 @@ public final class CommandHandler {
       sendStatus(command);
     } else if (command.kind() != Kind.DISCONNECT_CANCEL && isDuplicate(command)) {
       answerDuplicate(command);
-    } else if (command.kind() == Kind.NEW
-        && command.isPossibleResend()
-        && orders.mayBeForgottenId(command.clOrdId())) {
+    } else if (command.isPossibleResend() && orders.mayBeForgottenId(command.clOrdId())) {
       reportSink.accept(reports.createUnknownIdReject(command, FORGOTTEN_ID_TEXT));
     } else {
       Order target = findTarget(command);
@@ -102,7 +100,7 @@ public final class CommandHandler {
 
   /** Returns the stamp of a report that no step caused. */
   Stamp createStamp() {
-    return reports.createStamp("0-" + pendingRequests.takeId() + "-" + firm);
+    return reports.createGatewayStamp("0", pendingRequests.takeId(), firm);
   }
 
   /** Returns the order that a cancel or a replacement names, by any ClOrdID of its chain. */

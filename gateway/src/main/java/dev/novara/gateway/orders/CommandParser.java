@@ -14,6 +14,8 @@ import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.*;
+import quickfix.field.MassStatusReqType;
+import quickfix.field.NoPartyIDs;
 
 /** Converts one application message, which has passed dictionary validation, to a command. */
 public final class CommandParser {
@@ -78,10 +80,9 @@ public final class CommandParser {
           StrikePrice.FIELD,
           ContractSettlMonth.FIELD);
 
-  /** Fields that would limit a mass cancel to some orders. */
-  private static final List<Integer> UNSUPPORTED_MASS_CANCEL_TAGS =
+  /** Fields that would limit a mass cancel or a mass status to some orders. */
+  private static final List<Integer> UNSUPPORTED_SELECTION_TAGS =
       List.of(
-          Side.FIELD,
           TradingSessionID.FIELD,
           TradingSessionSubID.FIELD,
           UnderlyingSymbol.FIELD,
@@ -139,6 +140,21 @@ public final class CommandParser {
       }
     }
     return new CommandParser(message, instrument).parseCommand(kind, isPossibleResend, isStale);
+  }
+
+  /** Returns why the gateway cannot answer the OrderMassStatusRequest {@code message}, or null. */
+  static @Nullable String findMassStatusRejection(Message message, Instrument instrument)
+      throws FieldNotFound {
+    var parser = new CommandParser(message, instrument);
+    int type = message.getInt(MassStatusReqType.FIELD);
+    if (type != 1 && type != 7) {
+      parser.rejectAsUnsupported("MassStatusReqType(585) must be 1 or 7");
+    }
+    parser.checkInstrumentName(Symbol.FIELD, "Symbol");
+    parser.checkInstrumentName(SecurityID.FIELD, "SecurityID");
+    parser.checkSelection("MassStatusReqType(585)", type == 1);
+    parser.rejectTags(List.of(NoPartyIDs.FIELD));
+    return parser.rejection == null ? null : parser.rejection.text();
   }
 
   private Command parseCommand(Kind kind, boolean isPossibleResend, boolean isStale)
@@ -217,11 +233,15 @@ public final class CommandParser {
     if (type != '1' && type != '7') {
       rejectAsUnsupported("MassCancelRequestType(530) must be 1 or 7");
     }
+    checkSelection("MassCancelRequestType(530)", type == '1');
+    rejectTags(List.of(Side.FIELD));
+  }
+
+  /** Checks the criteria that a mass cancel and a mass status have in common. */
+  private void checkSelection(String typeName, boolean needsInstrument) {
     if (!message.isSetField(Symbol.FIELD) && !message.isSetField(SecurityID.FIELD)) {
-      if (type == '1') {
-        reject(
-            "unknown_symbol: MassCancelRequestType(530)=1 needs Symbol(55)",
-            OrdRejReason.UNKNOWN_SYMBOL);
+      if (needsInstrument) {
+        reject("unknown_symbol: " + typeName + "=1 needs Symbol(55)", OrdRejReason.UNKNOWN_SYMBOL);
       }
       rejectTags(INSTRUMENT_CLASS_TAGS);
       if (message.getGroupCount(NoSecurityAltID.FIELD) > 0
@@ -230,7 +250,7 @@ public final class CommandParser {
             "SecurityAltID(455) or UnderlyingSecurityAltID(458) without Symbol(55)");
       }
     }
-    rejectTags(UNSUPPORTED_MASS_CANCEL_TAGS);
+    rejectTags(UNSUPPORTED_SELECTION_TAGS);
   }
 
   private void checkInstructions() {

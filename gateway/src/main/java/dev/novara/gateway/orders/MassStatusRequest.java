@@ -1,21 +1,13 @@
 package dev.novara.gateway.orders;
 
 import dev.novara.gateway.session.ReceivedMessage;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.MassStatusReqID;
-import quickfix.field.MassStatusReqType;
-import quickfix.field.NoPartyIDs;
-import quickfix.field.SecurityID;
 import quickfix.field.Side;
-import quickfix.field.Symbol;
-import quickfix.field.TradingSessionID;
-import quickfix.field.TradingSessionSubID;
-import quickfix.field.UnderlyingSymbol;
 
 /**
  * An OrderMassStatusRequest.
@@ -26,13 +18,6 @@ import quickfix.field.UnderlyingSymbol;
  */
 public record MassStatusRequest(
     String id, String account, String side, @Nullable String rejection) {
-  private static final List<Integer> UNSUPPORTED_TAGS =
-      List.of(
-          NoPartyIDs.FIELD,
-          TradingSessionID.FIELD,
-          TradingSessionSubID.FIELD,
-          UnderlyingSymbol.FIELD);
-
   public static MassStatusRequest parse(Message message, Instrument instrument)
       throws FieldNotFound, IncorrectTagValue {
     if (message instanceof ReceivedMessage received) {
@@ -46,29 +31,11 @@ public record MassStatusRequest(
         id,
         message.getOptionalString(Account.FIELD).orElse(""),
         message.getOptionalString(Side.FIELD).orElse(""),
-        findRejection(message, instrument.symbol()));
+        CommandParser.findMassStatusRejection(message, instrument));
   }
 
   boolean selectsOrder(Order order) {
     return (account.isEmpty() || account.equals(order.account))
         && (side.isEmpty() || side.charAt(0) == order.side);
-  }
-
-  private static @Nullable String findRejection(Message message, String symbol)
-      throws FieldNotFound {
-    int type = message.getInt(MassStatusReqType.FIELD);
-    if (type != 1 && type != 7) {
-      return "unsupported: MassStatusReqType(585) must be 1 or 7";
-    }
-    for (int tag : List.of(Symbol.FIELD, SecurityID.FIELD)) {
-      if (!message.getOptionalString(tag).orElse(symbol).equals(symbol)) {
-        return "unknown_symbol: tag " + tag + " must be " + symbol;
-      }
-    }
-    return UNSUPPORTED_TAGS.stream()
-        .filter(message::isSetField)
-        .map(tag -> "unsupported: tag " + tag)
-        .findFirst()
-        .orElse(null);
   }
 }

@@ -27,6 +27,10 @@ public final class PendingRequests {
   private final Consumer<LaneRequest> requestSink;
   private final EpochMicroClock utcClock;
   private final Counter nextId;
+
+  /** The time at which the previous owner loaded the firm. */
+  private final long previousLoadMicros;
+
   private final Map<Long, LaneRequest> requestsById = new LinkedHashMap<>();
   private final Map<String, LaneRequest> requestsByClOrdId = new HashMap<>();
   private int massCancelCount;
@@ -44,6 +48,10 @@ public final class PendingRequests {
     this.orders = orders;
     this.requestSink = requestSink;
     nextId = store.loadCounter(NEXT_ID_NAME, 0);
+    long nowMicros = utcClock.microTime();
+    Counter loadMicros = store.loadCounter("load_time_micros", nowMicros);
+    previousLoadMicros = loadMicros.getValue();
+    loadMicros.setValue(nowMicros);
     // Ids that continue at the time in microseconds exceed those of steps that a restore has lost.
     skipIds(utcClock.microTime());
     store.listValues(Table.PENDING_REQUEST, LaneRequest.class).forEach(this::indexRequest);
@@ -109,6 +117,15 @@ public final class PendingRequests {
   long takeRequestId() {
     skipIds(utcClock.microTime());
     return takeId();
+  }
+
+  /** Passes the ids that a restore has lost. A firm takes fewer than one in a microsecond. */
+  public void skipLostIds() {
+    long nowMicros = utcClock.microTime();
+    if (nextId.getValue() > nowMicros + 1) {
+      // They continue another program's id, so the time is no upper bound of them.
+      skipIds(nextId.getValue() + nowMicros - previousLoadMicros);
+    }
   }
 
   /** Makes all further ids greater than {@code lastId}. */

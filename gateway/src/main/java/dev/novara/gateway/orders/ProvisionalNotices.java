@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import org.agrona.concurrent.HighResolutionClock;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
@@ -40,8 +39,6 @@ public final class ProvisionalNotices {
     this.reports = reports;
     this.reportSink = reportSink;
     nextIndex = store.loadCounter("next_notice_index", 0);
-    // Indexes that continue at the time in microseconds exceed those that a restore has lost.
-    nextIndex.setValue(Math.max(nextIndex.getValue(), HighResolutionClock.epochMicros()));
     store.listValues(Table.PROVISIONAL_NOTICE, Notice.class).forEach(this::addNotice);
   }
 
@@ -89,7 +86,7 @@ public final class ProvisionalNotices {
   }
 
   private Message createMessage(Order order, char resultExecType) {
-    var stamp = reports.createStamp("P-" + nextIndex.getValue() + "-" + firm);
+    var stamp = reports.createGatewayStamp("P", nextIndex.getValue(), firm);
     Message message = reports.createExecutionReport(order, ExecType.ORDER_STATUS, stamp);
     message.setChar(Tags.RESULT_EXEC_TYPE, resultExecType);
     message.setChar(Tags.FINALITY, 'P');

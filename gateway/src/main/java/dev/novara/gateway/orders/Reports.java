@@ -26,11 +26,15 @@ public final class Reports {
 
   private final Function<Order, Instrument> instrumentsByOrder;
   private final EpochMicroClock utcClock;
+  private final String ownerName;
 
   /** The ExecID and the TransactTime of a report. */
   public record Stamp(String execId, long timeMicros) {}
 
-  public Reports(Function<Order, Instrument> instrumentsByOrder, EpochMicroClock utcClock) {
+  /** {@code ownerId} is the random id of the firm's owner. */
+  public Reports(
+      Function<Order, Instrument> instrumentsByOrder, EpochMicroClock utcClock, long ownerId) {
+    ownerName = Long.toUnsignedString(ownerId, Character.MAX_RADIX);
     this.instrumentsByOrder = instrumentsByOrder;
     this.utcClock = utcClock;
   }
@@ -38,6 +42,11 @@ public final class Reports {
   /** Returns the stamp of a report that no step caused. */
   public Stamp createStamp(String execId) {
     return new Stamp(execId, utcClock.microTime());
+  }
+
+  /** The ExecID names the owner, because a restore or a loss of data can repeat {@code index}. */
+  Stamp createGatewayStamp(String prefix, long index, int firm) {
+    return createStamp(prefix + "-" + index + "-" + firm + "-" + ownerName);
   }
 
   Message createExecutionReport(Order order, char execType, Stamp stamp) {

@@ -76,6 +76,12 @@ public final class Firm implements SessionListener {
 
     /** Runs {@code action} once a new commit is final, and the output before it is released. */
     void runAfterCommit(Runnable action);
+
+    /** See {@link SessionListener#hasLogonSince}. */
+    boolean hasLogonSince(long nanos);
+
+    /** Returns a random id that no other owner has. */
+    long getOwnerId();
   }
 
   /** Loads the firm from {@code store}. Its requests and reports depend on no other clock. */
@@ -98,7 +104,7 @@ public final class Firm implements SessionListener {
             orders,
             utcClock,
             request -> venue.submitRequest(request, commandAgeNanos));
-    var reports = new Reports(tickSizes::getInstrument, utcClock);
+    var reports = new Reports(tickSizes::getInstrument, utcClock, venue.getOwnerId());
     commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
     upgradedOrders = new UpgradedOrders(store, orders, sessionStore, commands::submitCancel);
     results =
@@ -157,10 +163,14 @@ public final class Firm implements SessionListener {
     results.failRequest(request, rejection);
   }
 
-  /** The firm may have seen reports, used ClOrdIDs and counted messages that the log has lost. */
-  public void handleRestore() {
+  /**
+   * The firm may have seen reports, used ClOrdIDs and counted messages that the log has lost. If
+   * the log has no state of it, it {@code mayBeNew} instead.
+   */
+  public void handleRestore(boolean mayBeNew) {
     sessionStore.startPossibleResends();
-    sessionStore.requireReset();
+    sessionStore.requireReset(mayBeNew);
+    pendingRequests.skipLostIds();
     orders.markForgottenIds();
   }
 
@@ -199,6 +209,11 @@ public final class Firm implements SessionListener {
     return areEarlierResultsReported && disconnectState.isLogonUnconfirmed()
         ? "cancel on disconnect (7001) cannot be changed: the venue has not confirmed it in time"
         : null;
+  }
+
+  @Override
+  public boolean hasLogonSince(long nanos) {
+    return venue.hasLogonSince(nanos);
   }
 
   @Override
@@ -257,6 +272,7 @@ public final class Firm implements SessionListener {
   @Override
   public void onLogout() {
     massStatus.cancelAnswer();
+    sessionStore.discardUnsentVenueStatuses();
     hasProvisionalResults = false;
     hasVenueStatus = false;
     if (disconnectState.endSession()) {

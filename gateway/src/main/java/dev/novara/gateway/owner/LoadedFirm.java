@@ -28,6 +28,7 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
   final CommitQueue commits;
   final RequestSender sender;
 
+  private final long writerId;
   private final Store store;
   private final FirmCache cache;
   private final LongSupplier completeStep;
@@ -50,6 +51,7 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
       SessionContext context,
       CacheFollower follower,
       CommitCodec codec) {
+    this.writerId = writerId;
     cache = follower.getFirm(number);
     completeStep = () -> follower.getCompleteStep(number);
     store = new Store(cache);
@@ -64,9 +66,12 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
     firm = new Firm(store, number, context.instrument(), context.clock(), context.utcClock(), this);
     firm.pendingRequests.getRequests().forEach(sender::addOpenRequest);
     incarnation = store.loadCounter("incarnation", follower.getIncarnation());
-    if (incarnation.getValue() != follower.getIncarnation()) {
+    boolean isWithoutState = cache.getCommitCount() == 0;
+    if (isWithoutState
+        ? follower.isLogRestored()
+        : incarnation.getValue() != follower.getIncarnation()) {
       incarnation.setValue(follower.getIncarnation());
-      firm.handleRestore();
+      firm.handleRestore(isWithoutState);
     }
     foreignOrders =
         new ForeignOrderQuery(number, store, cache, firm.orders, context.log(), context.clock());
@@ -148,6 +153,16 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
   public void runAfterCommit(Runnable action) {
     isCommitRequired = true;
     nextCommitActions.add(action);
+  }
+
+  @Override
+  public boolean hasLogonSince(long nanos) {
+    return cache.hasLogonSince(nanos);
+  }
+
+  @Override
+  public long getOwnerId() {
+    return writerId;
   }
 
   @Override

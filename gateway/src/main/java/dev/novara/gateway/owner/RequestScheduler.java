@@ -42,6 +42,10 @@ final class RequestScheduler {
 
   private final BackOff backOff = new BackOff();
   private final RandomGenerator random;
+
+  /** No deadline of {@link #requests} precedes it. They are in no order. */
+  private long minDeadlineNanos;
+
   private boolean isBatchApplied;
   private int busyCount;
 
@@ -81,6 +85,7 @@ final class RequestScheduler {
     if (queued.isDisconnectCancel()) {
       limitOrderDeadlines(nowNanos + ENDED_SESSION_TIMEOUT_NANOS);
     }
+    trackDeadline(queued);
     requests.add(queued);
   }
 
@@ -150,7 +155,7 @@ final class RequestScheduler {
       lastAppliedId = answered.request.id();
     }
     if (offeredRequests.isEmpty()) {
-      busyRequests.reversed().forEach(requests::addFirst);
+      busyRequests.reversed().forEach(this::requeueRequest);
       busyRequests.clear();
       if (!isBatchApplied) {
         postponeBatch(nowNanos);
@@ -178,7 +183,7 @@ final class RequestScheduler {
         && request.id() == lastAppliedId
         && retryCount < MAX_REVOKED_RETRY_COUNT
         && offeredRequests.isEmpty()) {
-      requests.addFirst(new QueuedRequest(request, nowNanos + getCancelTimeoutNanos()));
+      requeueRequest(new QueuedRequest(request, nowNanos + getCancelTimeoutNanos()));
     } else {
       failureSink.accept(request);
     }
@@ -202,6 +207,7 @@ final class RequestScheduler {
         queue.addLast(queue.removeFirst().limitOrderDeadline(maxDeadlineNanos));
       }
     }
+    requests.forEach(this::trackDeadline);
   }
 
   /** Ids must increase, so the orders that a cancel passes cannot be applied afterwards. */
@@ -216,15 +222,32 @@ final class RequestScheduler {
     }
   }
 
+  private void requeueRequest(QueuedRequest queued) {
+    trackDeadline(queued);
+    requests.addFirst(queued);
+  }
+
+  private void trackDeadline(QueuedRequest queued) {
+    if (requests.isEmpty() || queued.deadlineNanos - minDeadlineNanos < 0) {
+      minDeadlineNanos = queued.deadlineNanos;
+    }
+  }
+
+  /** It precedes each offer, so no request is offered after its deadline. */
   private void expireRequests(long nowNanos) {
-    for (var iterator = requests.iterator(); iterator.hasNext(); ) {
-      QueuedRequest queued = iterator.next();
-      // A cancel on disconnect keeps its position, so that it cannot remove later orders.
-      if (!queued.isDisconnectCancel()) {
-        if (nowNanos - queued.deadlineNanos < 0) {
-          return;
-        }
-        iterator.remove();
+    if (requests.isEmpty() || nowNanos - minDeadlineNanos < 0) {
+      return;
+    }
+    minDeadlineNanos = nowNanos + getCancelTimeoutNanos();
+    for (int count = requests.size(); count > 0; count--) {
+      QueuedRequest queued = requests.removeFirst();
+      if (queued.isDisconnectCancel()) {
+        // It keeps its position, so that it cannot remove later orders.
+        requests.add(queued);
+      } else if (nowNanos - queued.deadlineNanos < 0) {
+        trackDeadline(queued);
+        requests.add(queued);
+      } else {
         failureSink.accept(queued.request);
       }
     }

@@ -42,7 +42,7 @@ final class FirmClock {
   private boolean isDeviating;
   private long measurementDueMillis;
 
-  /** Whether the SendingTime has gone back since the last measurement. */
+  /** Whether the SendingTime has gone back, or the Logon was late, since the last measurement. */
   private boolean hasUnmeasuredStep;
 
   // The last parsed time. That of an order is needed about ten times.
@@ -55,12 +55,15 @@ final class FirmClock {
     this.clock = clock;
   }
 
-  /** Takes the offset from a Logon that was read at {@code receiveNanos}. */
-  void synchronize(Message logon, long receiveNanos) throws FieldNotFound {
+  /**
+   * Takes the offset from a Logon whose connection was accepted at {@code acceptNanos}. The Logon
+   * can have waited since then, so the ages are upper bounds until the next measurement.
+   */
+  void synchronize(Message logon, long acceptNanos) throws FieldNotFound {
     lastSendingMillis = getTimeMillis(logon, SendingTime.FIELD);
-    offsetMillis = NANOSECONDS.toMillis(receiveNanos) - lastSendingMillis;
+    offsetMillis = NANOSECONDS.toMillis(acceptNanos) - lastSendingMillis;
     isDeviating = false;
-    hasUnmeasuredStep = false;
+    hasUnmeasuredStep = getNowMillis() - NANOSECONDS.toMillis(acceptNanos) > MAX_DEVIATION_MILLIS;
   }
 
   /** Corrects the offset by the {@code answer} to a TestRequest of {@code requestNanos}. */
@@ -85,7 +88,8 @@ final class FirmClock {
     if (!isOutOfOrder(message)) {
       lastSendingMillis = sendingMillis;
     }
-    // The Logon can have been delayed. One time in the future must not make all others stale.
+    // The firm's clock can have been stepped. One time in the future must not make all others
+    // stale.
     offsetMillis = Math.min(offsetMillis, nowMillis - Math.min(sendingMillis, utcMillis));
     if (!isDeviating) {
       measurementDueMillis = nowMillis + MEASUREMENT_DELAY_MILLIS;
@@ -109,6 +113,20 @@ final class FirmClock {
         && isStale(getAge(message).minusMillis(getCorrectionMillis(message)));
   }
 
+  void recordLogon(Message logon) throws FieldNotFound {
+    store.logonCount.getAndIncrement();
+    store.logonTimeMillis.setValue(getTimeMillis(logon, SendingTime.FIELD));
+  }
+
+  /** Returns whether {@code logon} has a later SendingTime than the last accepted Logon. */
+  boolean followsLastLogon(Message logon) {
+    try {
+      return getTimeMillis(logon, SendingTime.FIELD) > store.logonTimeMillis.getValue();
+    } catch (FieldNotFound | FieldException _) {
+      return false;
+    }
+  }
+
   void recordReset(Message logon) throws FieldNotFound {
     store.resetTimeMillis.setValue(getTimeMillis(logon, SendingTime.FIELD));
     store.requestTimeMillisAtReset.setValue(store.requestTimeMillis.getValue());
@@ -124,7 +142,7 @@ final class FirmClock {
 
   /** Returns how long ago {@code message} was first sent, but at most a day. */
   Duration getAge(Message message) throws FieldNotFound {
-    // The offset can still include the delay of the Logon.
+    // The offset can still lack a step of the firm's clock.
     long firmMillis =
         Math.max(getNowMillis() - offsetMillis, getTimeMillis(message, SendingTime.FIELD));
     long ageMillis = firmMillis - getFirstTimeMillis(message);

@@ -150,7 +150,10 @@ public final class FixSession {
         count < maxCount && receiveBudget > 0 && session.hasResponder();
         receiveBudget--, count++) {
       if (logons.isHoldingLogon()) {
-        boolean isAbandoned = source.isAborted() || (endOfInputReason != null && input.isEmpty());
+        boolean isAbandoned =
+            source.isAborted()
+                || (endOfInputReason != null && input.isEmpty())
+                || logons.isLogonSuperseded(input.stream().anyMatch(Message::isApp));
         if (!logons.tryReleaseLogon(isAbandoned, this::clearRecoveryState)) {
           break;
         }

@@ -37,6 +37,7 @@ final class LogonHandler {
   private @Nullable Logon heldLogon;
 
   private long logonNanos;
+  private boolean isLogonWithinSession;
 
   /**
    * The NextExpectedMsgSeqNum of the next Logon reply, or 0 if the firm does not use that field.
@@ -73,7 +74,22 @@ final class LogonHandler {
   void holdLogon(Logon logon) {
     heldLogon = logon;
     logonNanos = clock.nanoTime();
+    isLogonWithinSession = session.isLoggedOn();
     listener.prepareLogon(logon);
+  }
+
+  /**
+   * Returns whether the firm may have given the held Logon up for a later session. A paused gateway
+   * or a failed network can hide the end of its connection. A cache that is behind learns of an
+   * earlier session late too, so the SendingTime decides, unless a step of the firm's clock could
+   * then repeat requests.
+   */
+  boolean isLogonSuperseded(boolean hasRequests) {
+    Logon logon = Objects.requireNonNull(heldLogon);
+    return !isLogonWithinSession
+        && listener.hasLogonSince(logon.acceptNanos())
+        && (!firmClock.followsLastLogon(logon.message())
+            || (hasRequests && isSet(logon.message(), ResetSeqNumFlag.FIELD)));
   }
 
   /**
@@ -94,7 +110,8 @@ final class LogonHandler {
     engine.callSession(
         () -> {
           if (isAbandoned) {
-            throw new IOException("the connection ended before the reply to its Logon");
+            throw new IOException(
+                "the connection ended, or a later Logon was accepted, before the reply to its Logon");
           }
           if (refusal != null) {
             engine.refuseSession(refusal);
@@ -119,7 +136,13 @@ final class LogonHandler {
   void acceptLogon(Message message) throws FieldNotFound {
     Logon logon = Objects.requireNonNull(heldLogon);
     heldLogon = null;
-    firmClock.synchronize(message, logon.receiveNanos());
+    if (isLogonWithinSession) {
+      firmClock.observeMessage(message);
+    } else {
+      firmClock.synchronize(message, logon.acceptNanos());
+    }
+    firmClock.recordLogon(message);
+    store.clearRequiredReset();
     engine.addCallback(() -> listener.onLogon(logon));
     if (isSet(message, ResetSeqNumFlag.FIELD)) {
       store.resetNumbers();
@@ -155,7 +178,7 @@ final class LogonHandler {
       return "HeartBtInt(108) must be from 1 to " + HeartbeatTimer.MAX_INTERVAL_SECONDS;
     } else if (isReset && parseNumber(logon.getHeader(), MsgSeqNum.FIELD) != 1) {
       return "a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1";
-    } else if (!isReset && store.isResetRequired()) {
+    } else if (!isReset && store.isResetRequired(parseNumber(logon.getHeader(), MsgSeqNum.FIELD))) {
       return "the venue's log was restored: log on with ResetSeqNumFlag(141)=Y";
     } else if (parseNumber(logon, NextExpectedMsgSeqNum.FIELD) > replyNumber) {
       return "NextExpectedMsgSeqNum(789) must be at most " + replyNumber;

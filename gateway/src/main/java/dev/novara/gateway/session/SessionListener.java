@@ -14,6 +14,11 @@ public interface SessionListener {
 
   boolean isLogonReady();
 
+  /**
+   * Returns whether the gateway has learned of an accepted Logon of the firm after {@code nanos}.
+   */
+  boolean hasLogonSince(long nanos);
+
   /** Returns why the waiting Logon must be refused once it has timed out, or null to wait on. */
   @Nullable String findLogonRefusal();
 

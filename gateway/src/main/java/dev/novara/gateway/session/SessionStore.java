@@ -1,6 +1,9 @@
 package dev.novara.gateway.session;
 
 import dev.novara.gateway.orders.Reports;
+import dev.novara.gateway.store.Commit;
+import dev.novara.gateway.store.Json;
+import dev.novara.gateway.store.Key;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
 import dev.novara.gateway.store.Table;
@@ -37,6 +40,18 @@ public final class SessionStore implements MessageStore {
   private static final String REPLACED_FIELD =
       "\u0001" + ExecType.FIELD + "=" + ExecType.REPLACED + "\u0001";
 
+  private static final String LOGON_COUNT_NAME = "logon_count";
+  private static final Key LOGON_COUNT_KEY = new Key(Table.COUNTER, LOGON_COUNT_NAME);
+
+  // The values of requiredResetFlag other than 0.
+  private static final long RESET_REQUIRED = 1;
+  private static final long FIRST_NUMBER_REQUIRED = 2;
+
+  final Counter logonCount;
+
+  /** The SendingTime of the last accepted Logon, or 0. */
+  final Counter logonTimeMillis;
+
   /** The SendingTime of the last Logon that reset the sequence numbers, or 0. */
   final Counter resetTimeMillis;
 
@@ -72,9 +87,14 @@ public final class SessionStore implements MessageStore {
 
   private @Nullable String lastSentText;
 
+  /** The unsent TradingSessionStatus messages before this index are of sessions that have ended. */
+  private long sessionStartIndex;
+
   public SessionStore(Store store) {
     this.store = store;
 
+    logonCount = store.loadCounter(LOGON_COUNT_NAME, 0);
+    logonTimeMillis = store.loadCounter("logon_time_millis", 0);
     resetTimeMillis = store.loadCounter("reset_time_millis", 0);
     requestTimeMillis = store.loadCounter("request_time_millis", 0);
     requestTimeMillisAtReset = store.loadCounter("request_time_millis_at_reset", 0);
@@ -92,6 +112,17 @@ public final class SessionStore implements MessageStore {
     requiredResetFlag = store.loadCounter("is_reset_required", 0);
   }
 
+  /** Returns whether {@code commit} has accepted a Logon. */
+  public static boolean hasLogon(Commit commit) {
+    byte[] count = commit.changes().get(LOGON_COUNT_KEY);
+    return count != null && Json.decodeValue(count, Long.class) > 0;
+  }
+
+  /** The venue's status can change unreported before the next session. */
+  public void discardUnsentVenueStatuses() {
+    sessionStartIndex = endUnsentIndex.getValue();
+  }
+
   /** Marks the unsent reports, and all until {@link #endPossibleResends}, with PossResend. */
   public void startPossibleResends() {
     possibleResendEndIndex.setValue(Long.MAX_VALUE);
@@ -107,13 +138,21 @@ public final class SessionStore implements MessageStore {
     return possibleResendEndIndex.getValue() == Long.MAX_VALUE;
   }
 
-  /** Records that the firm may have received sequence numbers that would be used again. */
-  public void requireReset() {
-    requiredResetFlag.setValue(1);
+  /**
+   * Records that the firm may have received sequence numbers that would be used again. A firm that
+   * {@code mayBeNew} can instead show by MsgSeqNum 1 that it has had no session.
+   */
+  public void requireReset(boolean mayBeNew) {
+    requiredResetFlag.setValue(mayBeNew ? FIRST_NUMBER_REQUIRED : RESET_REQUIRED);
   }
 
-  boolean isResetRequired() {
-    return requiredResetFlag.getValue() != 0;
+  boolean isResetRequired(int logonNumber) {
+    long flag = requiredResetFlag.getValue();
+    return flag == RESET_REQUIRED || (flag == FIRST_NUMBER_REQUIRED && logonNumber != 1);
+  }
+
+  void clearRequiredReset() {
+    requiredResetFlag.setValue(0);
   }
 
   public boolean hasUnsentReports() {
@@ -148,7 +187,7 @@ public final class SessionStore implements MessageStore {
     }
   }
 
-  /** Returns the next report to send, or null for one that was sent and is not repeated. */
+  /** Returns the next report to send, or null for one that is obsolete or not repeated. */
   public @Nullable Message removeUnsentReport() {
     long index = firstUnsentIndex.getAndIncrement();
     if (index < oldEndIndex) {
@@ -161,6 +200,9 @@ public final class SessionStore implements MessageStore {
     Message report = parseStoredReport(text);
     if (!isRepeatable(report)) {
       store.deleteValue(Table.UNSENT_MESSAGE, index);
+    }
+    if (index < sessionStartIndex && report.isSetField(TradSesStatus.FIELD)) {
+      return null;
     }
     if (index < possibleResendEndIndex.getValue()) {
       report.getHeader().setBoolean(PossResend.FIELD, true);
@@ -272,7 +314,6 @@ public final class SessionStore implements MessageStore {
 
   /** No resend can supply the unconfirmed reports after it, so they are sent again. */
   void resetNumbers() {
-    requiredResetFlag.setValue(0);
     nextSenderNumber.setValue(1);
     nextTargetNumber.setValue(1);
     firstUpgradedNumber.setValue(1);

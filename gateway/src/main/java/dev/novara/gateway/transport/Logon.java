@@ -10,10 +10,14 @@ import quickfix.field.Password;
 import quickfix.field.SenderCompID;
 import quickfix.field.TargetCompID;
 
-/** The first message of a connection. {@code message} is without the password. */
+/**
+ * The first message of a connection. {@code message} is without the password.
+ *
+ * @param acceptNanos when the gateway accepted the connection, which precedes the firm's sending
+ */
 public record Logon(
     Message message,
-    long receiveNanos,
+    long acceptNanos,
     int firm,
     String password,
     boolean cancelsOnDisconnect,
@@ -24,7 +28,7 @@ public record Logon(
   public static final String DROP_COPY_COMP_ID = "NOVARA-COPY";
   public static final String FIRM_COMP_ID_PREFIX = "FIRM";
 
-  public static Logon parse(Message message, long receiveNanos) throws ProtocolException {
+  public static Logon parse(Message message, long acceptNanos) throws ProtocolException {
     Message.Header header = message.getHeader();
     String targetId = header.getOptionalString(TargetCompID.FIELD).orElse("");
     String senderId = header.getOptionalString(SenderCompID.FIELD).orElse("");
@@ -45,7 +49,7 @@ public record Logon(
     message.removeField(Password.FIELD);
     return new Logon(
         message,
-        receiveNanos,
+        acceptNanos,
         Integer.parseInt(senderId.substring(FIRM_COMP_ID_PREFIX.length())),
         password,
         parseOption(message, Tags.CANCEL_ON_DISCONNECT),

@@ -50,6 +50,18 @@ final class RequestSchedulerTest {
   }
 
   @Test
+  void anOrderExpiresBehindACancelAndBehindAYoungerOrder() throws Exception {
+    addRequest(1, RequestType.CANCEL, nowNanos);
+    addRequest(2, RequestType.LIMIT, nowNanos);
+    addRequest(3, RequestType.LIMIT, nowNanos - Command.MAX_AGE.toNanos() + POLL_NANOS);
+    scheduler.offerRequests(_ -> false, nowNanos + POLL_NANOS);
+    assertThat(failedIds).containsExactly(3L);
+    scheduler.offerRequests(offeredRequests::add, nowNanos + TIMEOUT_NANOS);
+    assertThat(failedIds).containsExactly(3L, 2L);
+    assertThat(offeredRequests).extracting(LaneRequest::id).containsExactly(1L);
+  }
+
+  @Test
   void aCancelIsRepeatedAtOnceAfterEachDelay() throws Exception {
     addRequest(1, RequestType.MASS_CANCEL, nowNanos);
     int offerCount = 0;

@@ -35,7 +35,15 @@ final class StatusMessagesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"585=3, unsupported", "585=7 336=1, unsupported", "585=1 55=OTHER, unknown_symbol"})
+  @CsvSource({
+    "585=7 309=X, unsupported",
+    "585=1 55=NOVARA 309=X, unsupported",
+    "585=7 167=FUT, unsupported",
+    "585=1, unknown_symbol",
+    "585=3, unsupported",
+    "585=7 336=1, unsupported",
+    "585=1 55=OTHER, unknown_symbol"
+  })
   void aMassStatusWithAnUnknownCriterionIsRejected(String fields, String reason) {
     simulation.exchange(firm, "35=AF 584=x " + fields, "35=j 372=AF 379=x 58=" + reason);
   }
