@@ -13,8 +13,10 @@ import dev.novara.client.lane.LaneSession;
 import dev.novara.client.recovery.ClientState;
 import dev.novara.client.recovery.RequestRecovery;
 import dev.novara.client.recovery.StateFlusher;
+import dev.novara.client.recovery.StateSnapshot;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.RequestChannel;
@@ -54,6 +56,7 @@ public final class LaneClient implements OrderClient {
 
   private final NanoClock clock;
   private final LaneSettings settings;
+  private final long bootId;
   private final LaneListener listener;
   private final ClientState state;
   private final FinalityView finality;
@@ -112,6 +115,7 @@ public final class LaneClient implements OrderClient {
         new EventReceiver(
             state,
             finality,
+            revokedSteps,
             memory.eventFiles(),
             lane,
             feed,
@@ -127,10 +131,36 @@ public final class LaneClient implements OrderClient {
             files == null ? () -> false : files::isDirectoryReplaced,
             clock,
             nowNanos);
+    bootId = memory.control().getBootId();
+    StateSnapshot snapshot = state.createSnapshot();
+    try {
+      prepareState(memory.control(), options, nowNanos);
+      attachment = new LaneAttachment(state, memory);
+      channel = attachment.getChannel();
+      dispatcher = new CallbackDispatcher(state, finality, memory.control(), channel, listener);
+      sender =
+          new RequestSender(state, channel, session.getRegistration(), settings.ringCapacity());
+      if (attachment.needsRecovery() || state.replayStep != 0) {
+        startRecovery(lane, nowNanos);
+      }
+      session.getRegistration().initialize(options);
+      exchangeHeartbeats(nowNanos);
+      flusher.waitForFlush(
+          state.eventEpoch, this::publishHeartbeat, session.getHeartbeatIntervalNanos() / 4);
+      if (files != null) {
+        waitForRegistration();
+      }
+    } catch (RuntimeException exception) {
+      snapshot.restoreState();
+      throw exception;
+    }
+  }
+
+  private void prepareState(ControlBlock control, LaneClientOptions options, long nowNanos) {
     state.bindCluster(finality.readClusterId());
-    boolean isOfOtherBoot = state.isOfOtherBoot(memory.control());
+    boolean isOfOtherBoot = state.isOfOtherBoot(control);
     if (isOfOtherBoot) {
-      state.reserveSequences(memory.control());
+      state.reserveSequences(control);
     }
     if (options.resumePoint != null) {
       if (feed == null) {
@@ -141,24 +171,13 @@ public final class LaneClient implements OrderClient {
     state.checkOpenEntries();
     state.limitOpenTimes(nowNanos);
     if (isOfOtherBoot) {
-      state.replayAfterBoot(memory.control(), feed != null);
+      state.replayAfterBoot(control, feed != null);
     }
     try {
       finality.readRecords();
     } catch (HistoryDivergedException exception) {
       throw limitToDeliveredSteps(exception);
     }
-    attachment = new LaneAttachment(state, memory);
-    channel = attachment.getChannel();
-    dispatcher = new CallbackDispatcher(state, finality, memory.control(), channel, listener);
-    sender = new RequestSender(state, channel, session.getRegistration(), settings.ringCapacity());
-    if (attachment.needsRecovery() || state.replayStep != 0) {
-      startRecovery(lane, nowNanos);
-    }
-    session.getRegistration().initialize(options);
-    exchangeHeartbeats(nowNanos);
-    flusher.waitForFlush(
-        state.eventEpoch, this::publishHeartbeat, session.getHeartbeatIntervalNanos() / 4);
   }
 
   /** Returns the venue's limits and bounds, which name a firm's lane, without opening a lane. */
@@ -175,6 +194,7 @@ public final class LaneClient implements OrderClient {
 
   /**
    * Opens {@code lane} of {@code laneDirectory}. Firm {@code f} belongs to lane {@code f % lanes}.
+   * If it throws, the state file is as it was before.
    *
    * @throws HistoryDivergedException if the venue has lost steps that the state knows to be final
    * @throws NovaraException if the lane does not exist or has a client, or a file is not usable
@@ -186,13 +206,10 @@ public final class LaneClient implements OrderClient {
     try {
       files = new LaneFiles(laneDirectory, lane, options);
       var flusher = new StateFlusher(files::startFlush);
-      var client =
-          new LaneClient(
-              files.getMemory(), SystemNanoClock.INSTANCE, listener, options, files, flusher);
-      client.waitForRegistration();
-      return client;
+      return new LaneClient(
+          files.getMemory(), SystemNanoClock.INSTANCE, listener, options, files, flusher);
     } catch (RuntimeException exception) {
-      CloseHelper.closeAll(files, options.feed);
+      CloseHelper.closeAll(files == null ? null : files::deleteNewStateFile, files, options.feed);
       throw exception;
     }
   }
@@ -433,7 +450,8 @@ public final class LaneClient implements OrderClient {
   /** Returns the final step up to which every event of this lane has been delivered. */
   @Override
   public long getDeliveredEventStep() {
-    return Math.max(0, Math.min(state.eventStep - 1, finality.getFinalStep(state.eventEpoch)));
+    return Math.max(
+        0, Math.min(state.getFirstUndeliveredStep() - 1, finality.getFinalStep(state.eventEpoch)));
   }
 
   /**
@@ -563,6 +581,9 @@ public final class LaneClient implements OrderClient {
     finality.updateIsCurrent(nowNanos, session.getHeartbeatTimeoutNanos());
     receiver.getStartPosition().initialize();
     session.exchangeHeartbeats(nowNanos, state.eventStep);
+    if (feed == null && finality.isCurrent() && receiver.isCaughtUp()) {
+      state.skipBootCheck(bootId);
+    }
     if (recovery == null && channel.hasOnlyUnappliedRequests(nowNanos)) {
       receiver.releaseAwaitedStep();
     }

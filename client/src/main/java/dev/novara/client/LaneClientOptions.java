@@ -39,8 +39,9 @@ public final class LaneClientOptions {
   /**
    * Makes the client deliver the lane's final requests and events from {@code step} on, whatever
    * its state file says. It needs a feed. Each result or event from {@code step} on that the state
-   * file has open is either replayed or, before the replay, reported as revoked. The client is
-   * {@link ConnectionState#RECOVERING} until no request of an earlier client can still become
+   * file has open is either replayed or, before the replay, reported as revoked. A final malformed
+   * or rate-limited request goes to {@link LaneListener#onFinal} instead of the replay. The client
+   * is {@link ConnectionState#RECOVERING} until no request of an earlier client can still become
    * final.
    *
    * <p>A number cannot show whether a restore came before or after it. So the client throws {@link

@@ -54,8 +54,16 @@ public interface LaneListener {
    *
    * <p>Every client reports every ended epoch, the oldest first, after the outcomes of the results
    * and events that its state file has of that epoch. A resume replays the next epoch afterwards.
+   *
+   * <p>If the steps {@linkplain RevokedSteps#mayIncludeUnreportedOutcomes may include such results
+   * or events}, the default throws {@link RevokedStepsException} from every poll, also of the next
+   * client, so that no revocation is lost silently.
    */
-  default void onStepsRevoked(RevokedSteps steps) {}
+  default void onStepsRevoked(RevokedSteps steps) {
+    if (steps.mayIncludeUnreportedOutcomes()) {
+      throw new RevokedStepsException(steps);
+    }
+  }
 
   /**
    * Events of the final steps {@code firstStep} to {@code lastStep} may be missing. It is called if

@@ -57,7 +57,7 @@ final class LaneTracker implements LaneListener {
   private final ArrayDeque<Change> eventChanges = new ArrayDeque<>();
 
   // A callback is repeated if the firm's own listener throws. The revocations of an earlier client
-  // precede all responses and events, and the checkpoint does not include what they revoke.
+  // precede all new responses and events, and the checkpoint does not include what they revoke.
   private long lastResponseSequence = -1;
   private long lastResultOutcomeSequence = -1;
   private long lastEventSequence = -1;
@@ -194,6 +194,9 @@ final class LaneTracker implements LaneListener {
     lastResponseSequence = response.getSequence();
     OrderTracker tracker = getTracker(response.getFirm());
     tracker.recordUsedId(Math.max(response.getClientOrderId(), response.getLastAppliedId()));
+    if (!hasChanges(response)) {
+      return;
+    }
     int removedQuantity =
         response.getStatus() == ResponseStatus.REJECTED ? 0 : response.getRemovedQuantity();
     TrackedOrder target =
@@ -255,8 +258,14 @@ final class LaneTracker implements LaneListener {
     endEvent(event, true);
   }
 
+  /** The excluded results change no order, and an earlier client's can end out of order. */
+  private static boolean hasChanges(Response response) {
+    return !ResultCode.isLoggedWithoutFirm(response.getResultCode());
+  }
+
   private void endResult(Response response, boolean isRevoked) {
-    if (response.getSequence() > lastResultOutcomeSequence
+    if (hasChanges(response)
+        && response.getSequence() > lastResultOutcomeSequence
         && response.getSequence() <= lastResponseSequence) {
       lastResultOutcomeSequence = response.getSequence();
       OrderTracker tracker = getTracker(response.getFirm());

@@ -11,6 +11,12 @@ public interface RevokedSteps {
   /** Returns the next epoch of the final log. Every step of an epoch between the two is revoked. */
   int getNextEpoch();
 
+  /**
+   * Returns whether an earlier client can have had results or events among these steps that get no
+   * {@code onRevoked} or {@code onEventRevoked}, because this client resumed without their state.
+   */
+  boolean mayIncludeUnreportedOutcomes();
+
   /** Returns whether a result or event of {@code epoch} and {@code step} is among these steps. */
   default boolean containsStep(int epoch, long step) {
     return epoch == getEpoch()

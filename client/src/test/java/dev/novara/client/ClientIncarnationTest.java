@@ -138,6 +138,9 @@ final class ClientIncarnationTest implements LaneListener {
     outcomes.add("REVOKED " + response.getStep() + " of epoch " + response.getEpoch());
   }
 
+  @Override
+  public void onStepsRevoked(RevokedSteps steps) {}
+
   private void restoreBackup() {
     venue.restoreBackup(backup, 0);
     venue.publishFinality();

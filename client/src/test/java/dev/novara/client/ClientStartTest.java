@@ -3,12 +3,10 @@ package dev.novara.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.client.recovery.ClientState;
 import dev.novara.client.trading.Checkpoint;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
-import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.runtime.MappedFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -17,38 +15,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a client starts after a lost state file, a named step or a restore. It is firm 0's. */
-final class ClientStartTest implements LaneListener {
-  private static final int SETTLE_TICKS = 60;
-  private static final int BOOT_ID_OFFSET = 400;
-
-  private final ScriptedVenue venue = new ScriptedVenue(64);
-  private final OrderRequest request = new OrderRequest();
-  private final List<String> lines = new ArrayList<>();
-  private final Map<Long, Set<String>> namesByResponse = new HashMap<>();
-  private final Map<Long, Set<String>> namesByEvent = new HashMap<>();
-  private MemorySegment state = venue.allocateState(createOptions());
-  private LaneClient client = openClient(createOptions());
-  private long lastId;
-
-  @AfterEach
-  void closeVenue() {
-    venue.close();
-  }
-
+final class ClientStartTest extends ClientStartFixture {
   @Test
   void newClientGetsNoOldEventWhileTheSequencerCatchesUp() {
     restOrder();
@@ -694,151 +671,6 @@ final class ClientStartTest implements LaneListener {
     for (int length : new int[] {0, 16, 18, bytes.length - 1, bytes.length + 16}) {
       assertThatThrownBy(() -> ResumePoint.decode(Arrays.copyOf(bytes, length)))
           .isInstanceOf(MalformedDataException.class);
-    }
-  }
-
-  @Override
-  public void onResponse(Response response) {
-    namesByResponse
-        .computeIfAbsent(response.getSequence(), _ -> new HashSet<>())
-        .add(response.getStatus() + " " + response.getClientOrderId());
-  }
-
-  @Override
-  public void onEvent(OrderEvent event) {
-    namesByEvent
-        .computeIfAbsent(event.getSequence(), _ -> new HashSet<>())
-        .add(event.getEpoch() + " " + event.getStep());
-  }
-
-  @Override
-  public void onFinal(Response response) {
-    lines.add("FINAL " + response.getStep());
-  }
-
-  @Override
-  public void onRevoked(Response response) {
-    lines.add("REVOKED " + response.getStep());
-  }
-
-  @Override
-  public void onEventFinal(OrderEvent event) {
-    lines.add("FILL at " + event.getStep());
-  }
-
-  @Override
-  public void onEventRevoked(OrderEvent event) {
-    lines.add("REVOKED FILL at " + event.getStep());
-  }
-
-  @Override
-  public void onEventGap(long firstStep, long lastStep) {
-    lines.add("GAP " + firstStep + "-" + lastStep);
-  }
-
-  @Override
-  public void onReplayedStep(FeedStep step) {
-    lines.add("REPLAYED " + step.getStep());
-  }
-
-  private static void assertDivergence(ThrowingCallable action, long expectedStep) {
-    assertThatThrownBy(action)
-        .hasMessageContaining("the last common step is " + expectedStep)
-        .isInstanceOfSatisfying(
-            HistoryDivergedException.class,
-            exception -> assertThat(exception.getLastCommonStep()).isEqualTo(expectedStep));
-  }
-
-  private void assertRefusal(ResumePoint point, long expectedStep) {
-    assertThatThrownBy(() -> resumeClient(point))
-        .hasMessageContaining("resume from step " + (expectedStep + 1))
-        .isInstanceOfSatisfying(
-            HistoryDivergedException.class,
-            exception -> assertThat(exception.getLastCommonStep()).isEqualTo(expectedStep));
-  }
-
-  private static LaneClientOptions createOptions() {
-    return new LaneClientOptions().setOpenCapacity(16);
-  }
-
-  private ScriptedFeed createFeed() {
-    return new ScriptedFeed(venue, 0, () -> 3);
-  }
-
-  private LaneClient openClient(LaneClientOptions options) {
-    return venue.openClient(0, 0, state, this, options);
-  }
-
-  private void resumeClient(ResumePoint point) {
-    client = openClient(createOptions().setFeed(createFeed()).setResumePoint(point));
-    settle();
-  }
-
-  private void loseState() {
-    state = venue.allocateState(createOptions());
-    lines.clear();
-  }
-
-  private OrderRequest createOrder() {
-    return request.setOrder(0, ++lastId, RequestType.LIMIT, Side.SELL, 100, 10);
-  }
-
-  private void restOrder() {
-    settle();
-    assertThat(client.offer(createOrder())).isEqualTo(OfferResult.ENQUEUED);
-    settle();
-  }
-
-  /** Leaves orders open at steps 2 and 4, and fills at steps 3 and 5. */
-  private ResumePoint leaveStepsOpen() {
-    restOrder();
-    for (int count = 0; count < 2; count++) {
-      client.offer(createOrder());
-      pollClient();
-      sendOpenFill();
-      pollClient();
-    }
-    lines.clear();
-    return client.getResumePoint();
-  }
-
-  /** Makes a fill by firm 1 final, without a poll of the client. */
-  private void fillOrder() {
-    sendFill();
-    venue.finalizeAll();
-  }
-
-  private void sendFill() {
-    venue.finalizeAll();
-    sendOpenFill();
-  }
-
-  private void sendOpenFill() {
-    runTicks();
-    LaneClient taker =
-        venue.openClient(0, 1, venue.allocateState(createOptions()), _ -> {}, createOptions());
-    assertThat(taker.offer(request.setOrder(1, ++lastId, RequestType.MARKET, Side.BUY, 0, 1)))
-        .isEqualTo(OfferResult.ENQUEUED);
-    runTicks();
-  }
-
-  private void runTicks() {
-    venue.tick();
-    venue.tick();
-  }
-
-  private void pollClient() {
-    for (int count = 0; count < SETTLE_TICKS / 5; count++) {
-      runTicks();
-      client.poll();
-    }
-  }
-
-  private void settle() {
-    for (int count = 0; count < SETTLE_TICKS; count++) {
-      venue.finalizeAll();
-      venue.tick();
-      client.poll();
     }
   }
 }

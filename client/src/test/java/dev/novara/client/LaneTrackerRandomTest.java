@@ -334,7 +334,7 @@ final class LaneTrackerRandomTest {
   }
 
   /** A planted bug: a revoked result is reported as final. */
-  private record RevocationHider(LaneListener listener) implements LaneListener {
+  private record RevocationHider(LaneListener listener) implements TradingListener {
     @Override
     public void onResponse(Response response) {
       listener.onResponse(response);

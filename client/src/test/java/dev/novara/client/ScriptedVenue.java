@@ -47,6 +47,7 @@ final class ScriptedVenue implements AutoCloseable {
   final ReferenceLog log = new ReferenceLog(VENUE);
   final Counters counters = Counters.createInMemory();
   private final Arena arena = Arena.ofConfined();
+  private final SharedMemory memory;
   private final Host[] hosts = new Host[HOST_COUNT];
   private final OrderBook book = new OrderBook(VENUE);
   private final StepBatch steps = new StepBatch(256);
@@ -78,8 +79,7 @@ final class ScriptedVenue implements AutoCloseable {
     Host(int eventCapacity) {
       long address = arena.allocate(ControlBlock.SIZE_BYTES, 64).address();
       control =
-          ControlBlock.initialize(
-              SharedMemory.DIRECT, address, SETTINGS, ++directoryCount, 0, clock.nanoTime());
+          ControlBlock.initialize(memory, address, SETTINGS, ++directoryCount, 0, clock.nanoTime());
       files =
           EventFiles.allocate(arena, new EventSettings(LANE_COUNT, SEAT_COUNT, eventCapacity, 256));
       guard = new Guard(control, 0, clock, counters, null);
@@ -91,6 +91,12 @@ final class ScriptedVenue implements AutoCloseable {
 
   /** Starts epoch 1 on seat 0 of host 0. */
   ScriptedVenue(int eventCapacity) {
+    this(eventCapacity, SharedMemory.DIRECT);
+  }
+
+  /** All accesses to the control blocks and the lanes go through {@code memory}. */
+  ScriptedVenue(int eventCapacity, SharedMemory memory) {
+    this.memory = memory;
     clock.update(1_000_000_000);
     for (int host = 0; host < HOST_COUNT; host++) {
       hosts[host] = new Host(eventCapacity);

@@ -3,6 +3,7 @@ package dev.novara.simulator;
 import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.Response;
+import dev.novara.client.RevokedSteps;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.EventWords;
@@ -112,6 +113,10 @@ final class ClientHistory implements LaneListener {
     lastFinalSequence = toCount(response.getSequence());
     recordOutcome(response, true);
   }
+
+  /** The simulated state file loses no open result, so each revocation has its own callback. */
+  @Override
+  public void onStepsRevoked(RevokedSteps steps) {}
 
   @Override
   public void onRevoked(Response response) {

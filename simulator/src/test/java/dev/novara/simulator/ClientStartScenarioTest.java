@@ -9,6 +9,7 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.LaneMemory;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.Response;
+import dev.novara.client.RevokedSteps;
 import dev.novara.simulator.FinalLog.Event;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -113,6 +114,9 @@ class ClientStartScenarioTest {
               !client.hasOpenResults()
                   && client.getDeliveredEventStep() == cluster.finalLog.getLastStep());
     }
+
+    @Override
+    public void onStepsRevoked(RevokedSteps steps) {}
 
     @Override
     Host getHost() {

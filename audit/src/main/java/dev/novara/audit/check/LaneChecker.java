@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -56,12 +55,7 @@ final class LaneChecker {
   private final Deque<Result> undelayedResults = new ArrayDeque<>();
   private final Set<Long> delayedSequences = new HashSet<>();
 
-  /** The responses and events that were open at a resume, by their copy with the time 0. */
-  private final Map<Entry, Entry> inheritedOriginals = new HashMap<>();
-
-  /** The revocations of interrupted polls, with the time 0. A resumed client may repeat them. */
-  private final Set<Entry> interruptedRevocations = new HashSet<>();
-
+  private final InheritedEntryChecker inherited;
   private final Set<Long> eventsAfterFinal = new HashSet<>();
   private final Map<CallbackKey, Entry> repeatableCallbacks = new HashMap<>();
   private final Map<Integer, Long> highestAnsweredIdByFirm = new HashMap<>();
@@ -71,13 +65,6 @@ final class LaneChecker {
   private Entry lastEvent = Entry.createMarker(Kind.EVENT, 0, 0, 0);
   private long openNanos;
   private long nextEventSequence;
-
-  /** Follows the last event that was delivered or revoked unseen. A resume does not reset it. */
-  private long unseenEventSequence;
-
-  /** When the first client was opened that ended inside a poll after the last event, if any. */
-  private OptionalLong interruptedOpenNanos = OptionalLong.empty();
-
   private long lastFinalStep;
   private long drainedStep = -1;
   private boolean isChecked;
@@ -88,9 +75,6 @@ final class LaneChecker {
   private long repeatCount;
   private int index;
   private int resumeIndex = -1;
-
-  /** Whether no replayed step, response or event has followed the last resume. */
-  private boolean isBeforeReplay;
 
   LaneChecker(
       int lane,
@@ -106,6 +90,8 @@ final class LaneChecker {
     this.history = history.delayRestores(entries);
     this.findings = findings;
     this.timings = timings;
+    inherited =
+        new InheritedEntryChecker(entries, venue.isRemoteClient(lane), this.history, this::report);
   }
 
   /** Returns the step up to which the client claims to have every event, or -1. */
@@ -193,6 +179,8 @@ final class LaneChecker {
         .forEach(result -> report(Promise.P6, "no outcome for " + result.response()));
     openEvents.values().forEach(event -> report(Promise.P6, "no outcome for " + event));
     replay.finish();
+    inherited.finish(
+        Stream.concat(finalResults.stream().map(Result::response), finalEvents.stream()));
     views.add(FirmViews.fromCallbacks(finalResults, finalEvents));
     if (!trackerEntries.isEmpty()) {
       // A firm's provisional position precedes its final one, and the last one counts.
@@ -218,11 +206,11 @@ final class LaneChecker {
   }
 
   private void checkEntry(Entry entry) {
-    if (entry.kind() == Kind.REPLAYED
-        || entry.kind() == Kind.RESPONSE
-        || entry.kind() == Kind.EVENT) {
-      isBeforeReplay = false;
+    if (inherited.acceptDelivery(index)) {
+      findings.addCount("deliveries of an interrupted poll after a resume", 1);
+      return;
     }
+    inherited.checkEntry(entry);
     switch (entry.kind()) {
       case OPEN -> checkOpen(entry);
       case OFFER -> unansweredOffers.add(entry);
@@ -230,7 +218,7 @@ final class LaneChecker {
       case BUSY_RANGE -> busyCount += removeAnsweredOffer(entry) == null ? 0 : 1;
       case DELAYED -> checkDelay(entry);
       case FINAL, REVOKED -> {
-        if (!acceptInheritedRevocation(entry, Kind.REVOKED, Kind.RESPONSE)) {
+        if (!acceptInheritedOutcome(entry)) {
           checkOutcome(entry);
         }
       }
@@ -241,7 +229,7 @@ final class LaneChecker {
         }
       }
       case EVENT_FINAL, EVENT_REVOKED -> {
-        if (!acceptInheritedRevocation(entry, Kind.EVENT_REVOKED, Kind.EVENT)) {
+        if (!acceptInheritedOutcome(entry)) {
           checkEventOutcome(entry);
         }
       }
@@ -251,7 +239,7 @@ final class LaneChecker {
         timings.addOffers(entry.timeNanos(), entry.detail());
       }
       case DRAINED -> drainedStep = entry.step();
-      case RESUMED -> startReplay(entry.step(), entry.timeNanos());
+      case RESUMED -> startReplay(entry);
       case DIVERGED -> {
         findings.addCount("diverged histories", 1);
         if (!history.isRestored(entry.step(), entry.timeNanos())) {
@@ -261,7 +249,7 @@ final class LaneChecker {
       case REPLAYED -> checkReplayedStep(entry);
       case TRACKED_POSITION, TRACKED_ORDER -> trackerEntries.add(entry);
       case CONNECTED -> connections.add(entry);
-      case POLL, HANDLES -> {}
+      case POLL, HANDLES, STEPS_REVOKED -> {}
     }
   }
 
@@ -269,7 +257,9 @@ final class LaneChecker {
    * A resume step drops the open results and events, and from that step on the final ones that a
    * restore has removed. The sequence numbers may restart.
    */
-  private void startReplay(long resumeStep, long nowNanos) {
+  private void startReplay(Entry resumed) {
+    long resumeStep = resumed.step();
+    long nowNanos = resumed.timeNanos();
     Predicate<Entry> isDiscarded =
         entry ->
             entry.step() >= resumeStep && history.isLost(entry.step(), entry.timeNanos(), nowNanos);
@@ -281,7 +271,6 @@ final class LaneChecker {
     }
     hasResumed = true;
     resumeIndex = index;
-    isBeforeReplay = true;
     repeatableCallbacks.clear();
     findings.addCount("resumes", 1);
     unansweredOffers.forEach(
@@ -289,8 +278,11 @@ final class LaneChecker {
     replay.startReplay(
         resumeStep,
         Stream.concat(unansweredOffers.stream(), openResults.values().stream().map(Result::offer)));
-    Stream.concat(openResults.values().stream().map(Result::response), openEvents.values().stream())
-        .forEach(entry -> inheritedOriginals.put(entry.copyAs(entry.kind(), 0), entry));
+    inherited.startResume(
+        resumed,
+        unansweredOffers.stream(),
+        Stream.concat(
+            openResults.values().stream().map(Result::response), openEvents.values().stream()));
     unansweredOffers.clear();
     openResults.clear();
     openEvents.clear();
@@ -302,34 +294,40 @@ final class LaneChecker {
     lastFinalStep = 0;
   }
 
-  /** Before its replay, a resumed client revokes what its state file had open. */
-  private boolean acceptInheritedRevocation(Entry outcome, Kind outcomeKind, Kind originalKind) {
-    if (outcome.kind() != outcomeKind || !isBeforeReplay) {
-      return false;
-    }
-    Entry original = inheritedOriginals.remove(outcome.copyAs(originalKind, 0));
+  /** A resumed client ends what its state file had open, unless its replay repeats that. */
+  private boolean acceptInheritedOutcome(Entry outcome) {
+    Entry original = inherited.removeOriginal(outcome);
     if (original == null) {
-      return interruptedRevocations.remove(outcome.copyAs(outcomeKind, 0))
-          || acceptUnseenEventRevocation(outcome);
+      return !isOpen(outcome) && inherited.acceptRepeatedOutcome(outcome);
     }
-    findings.addCount("revocations after a resume", 1);
-    addRevocation(outcome, original);
+    if (outcome.kind() == Kind.FINAL) {
+      findings.addCount("final rejections after a resume", 1);
+      checkIsNotLost(outcome, original);
+      insertFinalResult(new Result(replay.removeUnresolvedOffer(original), original, false));
+      lastFinalStep = Math.max(lastFinalStep, outcome.step());
+    } else {
+      findings.addCount("revocations after a resume", 1);
+      addRevocation(outcome, original);
+    }
     return true;
   }
 
-  /**
-   * The state file has all events of an interrupted poll, and not how many of them it delivered.
-   */
-  private boolean acceptUnseenEventRevocation(Entry outcome) {
-    if (outcome.kind() != Kind.EVENT_REVOKED
-        || interruptedOpenNanos.isEmpty()
-        || outcome.sequence() < unseenEventSequence) {
-      return false;
+  private boolean isOpen(Entry outcome) {
+    return (outcome.kind() == Kind.EVENT_REVOKED ? openEvents : openResults)
+        .containsKey(outcome.sequence());
+  }
+
+  /** The replay can be ahead of the outcome of a result that it omits. */
+  private void insertFinalResult(Result result) {
+    Deque<Result> laterResults = new ArrayDeque<>();
+    while (getLastResultStep() > result.response().step()) {
+      laterResults.addFirst(finalResults.removeLast());
     }
-    unseenEventSequence = outcome.sequence() + 1;
-    findings.addCount("revocations of an interrupted poll's undelivered events", 1);
-    addRevocation(outcome, outcome.copyAs(Kind.EVENT, interruptedOpenNanos.getAsLong()));
-    return true;
+    // An interrupted poll can have reported this outcome too.
+    if (getLastResultStep() < result.response().step()) {
+      finalResults.add(result);
+    }
+    finalResults.addAll(laterResults);
   }
 
   private void checkReplayedStep(Entry entry) {
@@ -356,9 +354,7 @@ final class LaneChecker {
   }
 
   private void checkOpen(Entry open) {
-    if (open.flags() == 0 && index > 0 && interruptedOpenNanos.isEmpty()) {
-      interruptedOpenNanos = OptionalLong.of(openNanos);
-    }
+    inherited.startClient(index);
     openNanos = open.timeNanos();
     hasMoved |= open.step() != entries.getFirst().step();
     // The client notes an outcome before its callback, and reports no delay for it afterwards. A
@@ -373,9 +369,6 @@ final class LaneChecker {
     long sentCount = open.sequence() & Response.SEQUENCE_COUNT_MASK;
     unansweredOffers.removeIf(
         offer -> (offer.sequence() & Response.SEQUENCE_COUNT_MASK) >= sentCount);
-    entries.subList((int) open.detail(), index).stream()
-        .filter(entry -> entry.kind() == Kind.REVOKED || entry.kind() == Kind.EVENT_REVOKED)
-        .forEach(entry -> interruptedRevocations.add(entry.copyAs(entry.kind(), 0)));
     for (Entry entry : entries.subList(Math.max((int) open.detail(), resumeIndex + 1), index)) {
       switch (entry.kind()) {
         case OPEN,
@@ -387,6 +380,7 @@ final class LaneChecker {
             DRAINED,
             HANDLES,
             DIVERGED,
+            STEPS_REVOKED,
             TRACKED_POSITION,
             TRACKED_ORDER -> {}
         default ->
@@ -537,8 +531,6 @@ final class LaneChecker {
       eventsAfterFinal.add(event.sequence());
     }
     nextEventSequence = event.sequence() + 1;
-    unseenEventSequence = nextEventSequence;
-    interruptedOpenNanos = OptionalLong.empty();
     lastEvent = event;
     openEvents.put(event.sequence(), event);
   }

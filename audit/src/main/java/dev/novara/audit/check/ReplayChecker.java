@@ -22,6 +22,7 @@ final class ReplayChecker {
   private final Deque<Result> resultsToRepeat = new ArrayDeque<>();
   private final Deque<Entry> eventsToRepeat = new ArrayDeque<>();
   private final Map<Request, Integer> unresolvedCounts = new HashMap<>();
+  private final Map<Long, Entry> offersBySequence = new HashMap<>();
 
   ReplayChecker(
       Deque<Result> finalResults, Deque<Entry> finalEvents, BiConsumer<Promise, String> reporter) {
@@ -33,7 +34,10 @@ final class ReplayChecker {
   /** {@code unresolvedOffers} had no response, or a result without an outcome. */
   void startReplay(long resumeStep, Stream<Entry> unresolvedOffers) {
     unresolvedOffers.forEach(
-        offer -> unresolvedCounts.merge(createKey(offer.toRequest()), 1, Integer::sum));
+        offer -> {
+          unresolvedCounts.merge(createKey(offer.toRequest()), 1, Integer::sum);
+          offersBySequence.put(offer.sequence(), offer);
+        });
     resultsToRepeat.clear();
     eventsToRepeat.clear();
     finalResults.reversed().stream()
@@ -48,6 +52,16 @@ final class ReplayChecker {
   /** Returns the count of dropped requests that no replay has reported. */
   long countUnresolvedRequests() {
     return unresolvedCounts.values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  /** Returns the offer of an inherited {@code response}, whose outcome needs no replay. */
+  Entry removeUnresolvedOffer(Entry response) {
+    Entry offer = offersBySequence.remove(response.sequence());
+    if (offer == null) {
+      return response;
+    }
+    unresolvedCounts.merge(createKey(offer.toRequest()), -1, Integer::sum);
+    return offer;
   }
 
   /** Returns true if {@code replayed} is a new final result. */

@@ -50,7 +50,7 @@ public record Entry(
     DRAINED,
     /** BUSY responses without their requests' fields. The detail is their count. */
     BUSY_RANGE,
-    /** The client of the next OPEN replays from the step. */
+    /** The client of the next OPEN replays from the step. The detail is a {@link ResumeState}. */
     RESUMED,
     /**
      * A replayed request, with the fields of an offer. The type has the result code in its second
@@ -71,7 +71,33 @@ public record Entry(
      */
     POLL,
     /** The client of the last OPEN, whose time is the detail, was first seen CONNECTED. */
-    CONNECTED
+    CONNECTED,
+    /** The epoch has ended, and its steps from the step on are revoked. The detail is the next. */
+    STEPS_REVOKED
+  }
+
+  /** The state file of a resumed client. The stored code is the position in this list. */
+  public enum ResumeState {
+    /** The recorder is of release 0.6.0 or earlier, and has no STEPS_REVOKED either. */
+    UNKNOWN,
+    LOST,
+    /** It is that of the previous client. */
+    KEPT
+  }
+
+  @SuppressWarnings("EnumOrdinal") // ResumeState documents its ordinals as stored codes.
+  public static Entry createResumed(long timeNanos, long step, ResumeState state) {
+    return createMarker(Kind.RESUMED, timeNanos, state.ordinal(), step);
+  }
+
+  public static Entry createStepsRevoked(long timeNanos, int epoch, long firstStep, int nextEpoch) {
+    return new Entry(
+        Kind.STEPS_REVOKED, timeNanos, 0, 0, 0, 0, 0, nextEpoch, 0, 0, 0, epoch, firstStep);
+  }
+
+  /** Returns the state of a RESUMED entry. */
+  public ResumeState getResumeState() {
+    return ResumeState.values()[(int) detail];
   }
 
   /** Creates an entry that describes no request or event. */

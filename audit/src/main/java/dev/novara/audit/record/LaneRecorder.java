@@ -1,6 +1,7 @@
 package dev.novara.audit.record;
 
 import dev.novara.audit.record.Entry.Kind;
+import dev.novara.audit.record.Entry.ResumeState;
 import dev.novara.client.ConnectionState;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
@@ -307,8 +308,9 @@ final class LaneRecorder implements Recorder {
           new TradingConfig(
               laneDirectory, cluster.keyDirectory(), cluster.getFeedAddresses(), checkpointFile);
       int[] firms = Venue.fromConfig(cluster).getFirms(lane);
+      boolean hasStateFile = Files.exists(RecordCommand.getStateFile(laneDirectory, lane));
       session = new RecordedSession(config, listener, createOptions(), firms);
-      recordResume(session.getResumeStep());
+      recordResume(session.getResumeStep(), hasStateFile && isOfLastClient(laneDirectory));
       return session.getClient();
     }
     LaneClientOptions options =
@@ -317,7 +319,7 @@ final class LaneRecorder implements Recorder {
             .setFeed(ReplicaFeed.open(cluster.keyDirectory(), lane, cluster.getFeedAddresses()));
     if (isResumeDue()) {
       ResumePoint point = ResumePointFile.readPoint(checkpointFile);
-      recordResume(point.getStep());
+      recordResume(point.getStep(), Files.exists(stateFile));
       options.setResumePoint(point);
     }
     return LaneClient.open(laneDirectory, lane, listener, options);
@@ -335,8 +337,19 @@ final class LaneRecorder implements Recorder {
         .orElse(false);
   }
 
-  private void recordResume(long step) {
-    record.add(Entry.createMarker(Kind.RESUMED, System.nanoTime(), 0, step));
+  private boolean isOfLastClient(Path laneDirectory) {
+    OptionalLong lastGeneration =
+        record.reversed().stream()
+            .filter(entry -> entry.kind() == Kind.OPEN)
+            .mapToLong(Entry::step)
+            .findFirst();
+    return LaneOpener.readGeneration(laneDirectory).equals(lastGeneration);
+  }
+
+  private void recordResume(long step, boolean isStateKept) {
+    record.add(
+        Entry.createResumed(
+            System.nanoTime(), step, isStateKept ? ResumeState.KEPT : ResumeState.LOST));
     listener.resetLastFinalSequence();
     drainSequence = Long.MAX_VALUE;
   }
@@ -348,7 +361,7 @@ final class LaneRecorder implements Recorder {
       IoUtil.deleteIfExists(checkpointFile.toFile());
     } else {
       ResumePointFile.writePoint(checkpointFile, ResumePoint.ofStep(lastCommonStep + 1));
-      recordResume(lastCommonStep + 1);
+      recordResume(lastCommonStep + 1, Files.exists(stateFile));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.novara.client.BusyResponses;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.RejectReason;
 import dev.novara.client.Response;
+import dev.novara.client.RevokedSteps;
 import dev.novara.client.Side;
 import dev.novara.client.TradingListener;
 import dev.novara.protocol.feed.FeedStep;
@@ -104,6 +105,13 @@ final class RecordingListener implements TradingListener {
   @Override
   public void onEventRevoked(OrderEvent event) {
     appendEvent(Kind.EVENT_REVOKED, event);
+  }
+
+  @Override
+  public void onStepsRevoked(RevokedSteps steps) {
+    appendEntry(
+        Entry.createStepsRevoked(
+            System.nanoTime(), steps.getEpoch(), steps.getFirstStep(), steps.getNextEpoch()));
   }
 
   @Override

@@ -218,7 +218,7 @@ final class RemoteRecorder implements Recorder {
       nextOpenNanos = System.nanoTime() + OPEN_RETRY_NANOS;
       return;
     }
-    record.add(Entry.createMarker(Kind.RESUMED, System.nanoTime(), 0, point.getStep()));
+    record.add(Entry.createResumed(System.nanoTime(), point.getStep(), Entry.ResumeState.LOST));
     record.add(Entry.createOpen(nowNanos, 0, 0, record.getPolledCount(), record.isBetweenPolls()));
     listener.resetLastFinalSequence();
     drainSequence = Long.MAX_VALUE;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.audit.record.Entry;
 import dev.novara.audit.record.Entry.Kind;
+import dev.novara.audit.record.Entry.ResumeState;
 import dev.novara.audit.record.Request;
+import dev.novara.audit.record.Venue;
 import dev.novara.protocol.OrderFlags;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ class DoctoredReplayTest extends CorrectHistory {
   private static final Entry REPLAYED_FILL = MAKER_FILL.copyWithSequence(0);
   private static final Entry REPLAYED_FILL_FINAL = REPLAYED_FILL.copyAs(Kind.EVENT_FINAL, 0);
   private static final Entry RESUMED = Entry.createMarker(Kind.RESUMED, 0, 0, 1);
+  private static final Entry STEPS_REVOKED = Entry.createStepsRevoked(0, 1, 2, 2);
   private static final Entry SELLER_POSITION = createPosition(0, -2);
   private static final Entry SELLER_ORDER =
       new Entry(Kind.TRACKED_ORDER, 0, 0, 0, 0, OrderFlags.SELL, 1, 0, 100, 3, 0, 0, 0);
@@ -66,26 +69,76 @@ class DoctoredReplayTest extends CorrectHistory {
   void acceptsARepeatedRevocationAfterAResumeOnlyFromAnInterruptedPoll() {
     entries.add(entries.indexOf(REPLAYED_SELL), REVOCATION);
     assertThat(checkHistory()).isEmpty();
-    int resumeIndex = entries.indexOf(RESUMED);
-    entries.set(resumeIndex + 1, Entry.createOpen(0, 0, 0, resumeIndex, true));
+    markLastPollComplete();
     assertThat(checkHistory()).containsExactly(Promise.P6);
   }
 
   @Test
-  void acceptsTheRevocationOfAnUndeliveredEventOnlyFromAnInterruptedPoll() {
+  void rejectsTheRevocationOfAnUndeliveredEvent() {
     entries.add(entries.indexOf(REPLAYED_SELL), FILL_REVOCATION.copyWithSequence(3));
-    assertThat(checkHistory()).isEmpty();
-    int resumeIndex = entries.indexOf(RESUMED);
-    entries.set(resumeIndex + 1, Entry.createOpen(0, 0, 0, resumeIndex, true));
     assertThat(checkHistory()).containsExactly(Promise.P6);
   }
 
   @Test
-  void rejectsTheRevocationOfAnUndeliveredEventThatTheLogHas() {
-    entries.add(
+  void acceptsAnEventBeforeItsRevocationOnlyFromAnInterruptedPoll() {
+    entries.addAll(
         entries.indexOf(REPLAYED_SELL),
-        MAKER_FILL.copyAs(Kind.EVENT_REVOKED, 0).copyWithSequence(3));
+        List.of(REVOKED_FILL.copyWithSequence(3), FILL_REVOCATION.copyWithSequence(3)));
+    assertThat(checkHistory()).isEmpty();
+    markLastPollComplete();
+    assertThat(checkHistory()).containsExactly(Promise.CALLBACKS);
+  }
+
+  @Test
+  void rejectsTheRevocationOfAStoredEventThatTheLogHas() {
+    Entry fill = MAKER_FILL.copyWithSequence(3);
+    entries.addAll(
+        entries.indexOf(REPLAYED_SELL), List.of(fill, fill.copyAs(Kind.EVENT_REVOKED, 0)));
     assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void rejectsARevocationOfTheEarlierClientByARemoteClient() {
+    entries.remove(REVOCATION);
+    entries.add(entries.indexOf(REPLAYED_SELL), REVOCATION);
+    var remoteVenue = new Venue(1, 4, 10, 5_000, 10_000_000, 1);
+    new LaneChecker(0, entries, remoteVenue, history, findings, new Timings(VENUE)).check();
+    assertThat(findings.getBrokenPromises()).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void rejectsARevocationOfTheEarlierClientAfterTheRecovery() {
+    entries.remove(REVOCATION);
+    entries.addAll(
+        entries.indexOf(REPLAYED_SELL),
+        List.of(Entry.createMarker(Kind.CONNECTED, 0, 0, 0), REVOCATION));
+    assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void acceptsARevokedRangeInsteadOfARevocationOnlyIfTheStateIsLost() {
+    entries.remove(REVOCATION);
+    insertAfter(REPLAYED_SELL, STEPS_REVOKED);
+    Entry lost = Entry.createResumed(0, 1, ResumeState.LOST);
+    replaceEntry(RESUMED, lost);
+    assertThat(checkHistory()).isEmpty();
+    replaceEntry(lost, Entry.createResumed(0, 1, ResumeState.KEPT));
+    assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void rejectsAnInheritedResultThatNoRangeIncludes() {
+    entries.remove(REVOCATION);
+    insertAfter(REPLAYED_SELL, Entry.createStepsRevoked(0, 1, 3, 2));
+    replaceEntry(RESUMED, Entry.createResumed(0, 1, ResumeState.LOST));
+    assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void rejectsTheReplayOfAnEpochBeforeTheRevokedStepsOfTheLast() {
+    insertAfter(REPLAYED_BUY, STEPS_REVOKED);
+    replaceEntry(RESUMED, Entry.createResumed(0, 1, ResumeState.LOST));
+    assertThat(checkHistory()).containsExactly(Promise.CALLBACKS);
   }
 
   @Test
@@ -129,6 +182,11 @@ class DoctoredReplayTest extends CorrectHistory {
   void rejectsAMissingTrackedOrder() {
     entries.remove(SELLER_ORDER);
     assertThat(checkHistory()).containsExactly(Promise.POSITIONS);
+  }
+
+  private void markLastPollComplete() {
+    int resumeIndex = entries.indexOf(RESUMED);
+    entries.set(resumeIndex + 1, Entry.createOpen(0, 0, 0, resumeIndex, true));
   }
 
   private static Entry createPosition(int firm, long position) {

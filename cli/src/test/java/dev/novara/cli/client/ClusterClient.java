@@ -11,6 +11,7 @@ import dev.novara.client.OrderEvent;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.Response;
+import dev.novara.client.RevokedSteps;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.feed.OpenOrders;
@@ -132,6 +133,9 @@ final class ClusterClient implements LaneListener, AutoCloseable {
   public void onEventGap(long firstStep, long lastStep) {
     gaps.add(firstStep + "-" + lastStep);
   }
+
+  @Override
+  public void onStepsRevoked(RevokedSteps steps) {}
 
   @Override
   public void close() {

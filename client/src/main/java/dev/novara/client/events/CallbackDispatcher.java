@@ -9,6 +9,7 @@ import dev.novara.client.lane.BusyCauseReader;
 import dev.novara.client.recovery.ClientState;
 import dev.novara.client.recovery.OpenQueue;
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.RequestChannel;
@@ -161,16 +162,24 @@ public final class CallbackDispatcher implements RequestChannel.ResponseHandler 
   }
 
   /**
-   * Ends the {@linkplain ClientState#hasInheritedEntries inherited entries} that are decided, and
-   * reports at most {@code limit} revocations of each kind.
+   * Decides the {@linkplain ClientState#hasInheritedEntries inherited entries} whose outcome is
+   * known, and reports about {@code limit} revocations of each kind.
    *
    * @param isProbeFinal whether an entry that the history does not decide is of a lost incarnation
    */
   public void endInheritedEntries(boolean isProbeFinal, int limit) {
     endInheritedEntries(
-        events, isProbeFinal, limit, entry -> listener.onEventRevoked(event.wrap(entry)));
+        events,
+        isProbeFinal,
+        limit,
+        entry -> listener.onEvent(event.wrap(entry)),
+        entry -> listener.onEventRevoked(event.wrap(entry)));
     endInheritedEntries(
-        results, isProbeFinal, limit, entry -> listener.onRevoked(response.wrap(entry)));
+        results,
+        isProbeFinal,
+        limit,
+        entry -> listener.onResponse(response.wrap(entry)),
+        entry -> listener.onRevoked(response.wrap(entry)));
   }
 
   /** Two restores of one backup use the same epochs and steps. */
@@ -181,19 +190,42 @@ public final class CallbackDispatcher implements RequestChannel.ResponseHandler 
   }
 
   private void endInheritedEntries(
-      OpenQueue queue, boolean isProbeFinal, int limit, LongConsumer revocationHandler) {
+      OpenQueue queue,
+      boolean isProbeFinal,
+      int limit,
+      LongConsumer deliveryHandler,
+      LongConsumer revocationHandler) {
     long limitCount = callbackCount + limit;
-    while (queue.head < queue.deliveredEnd && callbackCount < limitCount) {
-      Outcome outcome = getOutcome(queue, queue.head);
-      if (outcome == Outcome.OPEN && !isProbeFinal) {
-        return;
+    for (long index = queue.head;
+        index < queue.deliveredEnd && callbackCount < limitCount;
+        index++) {
+      if (queue.isMarked(index)) {
+        continue;
       }
-      if (outcome != Outcome.FINAL || isOfReplacedIncarnation(queue.getEpoch(queue.head))) {
-        revocationHandler.accept(queue.getEntryAddress(queue.head));
+      Outcome outcome = getOutcome(queue, index);
+      if (outcome == Outcome.OPEN && !isProbeFinal) {
+        break;
+      }
+      long entry = queue.getEntryAddress(index);
+      boolean isRevoked =
+          outcome != Outcome.FINAL || isOfReplacedIncarnation(queue.getEpoch(index));
+      boolean isReplayed =
+          !isRevoked
+              && !(queue.equals(results)
+                  && ResultCode.isLoggedWithoutFirm(response.wrap(entry).getResultCode()));
+      if (!isReplayed && index >= queue.delayedEnd) {
+        // An interrupted poll stored the entry, and may not have reached its callback.
+        deliveryHandler.accept(entry);
+        callbackCount++;
+        queue.delayedEnd = index + 1;
+      }
+      if (isRevoked) {
+        revocationHandler.accept(entry);
         callbackCount++;
       }
-      queue.removeHead();
+      queue.markInheritedEntry(index, isRevoked || isReplayed);
     }
+    queue.dropEndedEntries();
   }
 
   /**
@@ -298,6 +330,10 @@ public final class CallbackDispatcher implements RequestChannel.ResponseHandler 
     int eventEpoch = state.eventEpoch;
     long completeStep = Math.min(state.eventStep - 1, finality.getFinalStep(eventEpoch));
     for (long index = results.head; index < end; index++) {
+      if (results.isEnded(index)) {
+        results.removeHead();
+        continue;
+      }
       response.wrap(results.getEntryAddress(index));
       int epoch = response.getEpoch();
       long step = response.getStep();

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventReceiver {
   private final ClientState state;
   private final FinalityView finality;
+  private final RevokedStepsReporter revokedSteps;
   private final ResponseBarrier barrier;
   private final RingEventSource ringSource;
   private final @Nullable FeedEventSource feedSource;
@@ -34,12 +35,14 @@ public final class EventReceiver {
   public EventReceiver(
       ClientState state,
       FinalityView finality,
+      RevokedStepsReporter revokedSteps,
       EventFiles files,
       int lane,
       @Nullable ReplicaFeed feed,
       @Nullable Consumer<RefilledRequest> foreignRequestHandler) {
     this.state = state;
     this.finality = finality;
+    this.revokedSteps = revokedSteps;
     barrier = new ResponseBarrier(state);
     ringSource = new RingEventSource(files, lane);
     startPosition = new StartPosition(state, finality, ringSource);
@@ -47,7 +50,7 @@ public final class EventReceiver {
         foreignRequestHandler == null
             ? null
             : new ForeignRequestFinder(state.results, foreignRequestHandler);
-    feedSource = feed == null ? null : new FeedEventSource(feed, finality, finder);
+    feedSource = feed == null ? null : new FeedEventSource(feed, finality, revokedSteps, finder);
   }
 
   /** While {@code recovery} is set, events come from the feed, after the steps that it matches. */
@@ -101,7 +104,9 @@ public final class EventReceiver {
     if (feedSource != null) {
       feedSource.pollFeed();
     }
-    if (isCaughtUp() || state.eventEpoch == 0) {
+    if (isCaughtUp()
+        || state.eventEpoch == 0
+        || (isRecovering && state.eventEpoch > revokedSteps.getReportedEpoch())) {
       return false;
     }
     long step = state.eventStep;

@@ -4,9 +4,13 @@ import dev.novara.client.ReplicaFeed;
 import dev.novara.client.recovery.ForeignRequestFinder;
 import dev.novara.client.recovery.RequestRecovery;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.EventWords;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import org.agrona.collections.LongArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the replicas' feed: to refill a gap, or only to learn finality that the seats do not. */
@@ -19,7 +23,11 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
 
   private final ReplicaFeed feed;
   private final FinalityView finality;
+  private final RevokedStepsReporter revokedSteps;
   private final @Nullable ForeignRequestFinder finder;
+
+  /** The steps of a recovery that wait for the revoked steps of earlier epochs to be reported. */
+  private final ArrayDeque<FeedStep> deferredSteps = new ArrayDeque<>();
 
   private final LongArrayList bufferedWords = new LongArrayList();
 
@@ -28,10 +36,15 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
   private long firstStep;
   private long skipCount;
   private long progressStep;
-  private long lastEventStep;
+  private long lastBufferedStep;
   private @Nullable RequestRecovery recovery;
 
-  FeedEventSource(ReplicaFeed feed, FinalityView finality, @Nullable ForeignRequestFinder finder) {
+  FeedEventSource(
+      ReplicaFeed feed,
+      FinalityView finality,
+      RevokedStepsReporter revokedSteps,
+      @Nullable ForeignRequestFinder finder) {
+    this.revokedSteps = revokedSteps;
     this.finder = finder;
     this.feed = feed;
     this.finality = finality;
@@ -56,7 +69,7 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
     firstStep = step;
     skipCount = eventIndex;
     progressStep = 0;
-    lastEventStep = 0;
+    lastBufferedStep = 0;
     clearBuffer();
     if (recovery != null && recovery.hasUnansweredRequests()) {
       feed.subscribeWithRejections(step, this);
@@ -81,14 +94,18 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
     feed.unsubscribe();
   }
 
-  /** Leaves records in the socket while events are buffered, unless those lack their finality. */
+  /** Leaves records in the socket while others are buffered, unless those lack their finality. */
   void pollFeed() {
     if (mode == Mode.IDLE) {
       return;
     }
-    if (readOffset == bufferedWords.size()) {
+    while (!deferredSteps.isEmpty() && !isDeferred(deferredSteps.getFirst())) {
+      deliverStep(deferredSteps.getFirst());
+      deferredSteps.removeFirst();
+    }
+    if (readOffset == bufferedWords.size() && deferredSteps.isEmpty()) {
       clearBuffer();
-    } else if (lastEventStep <= finality.getFinalStep()) {
+    } else if (lastBufferedStep <= finality.getFinalStep()) {
       return;
     }
     try {
@@ -105,7 +122,10 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
 
   @Override
   public boolean peekEvent(long[] words) {
-    if (readOffset == bufferedWords.size()) {
+    if (readOffset == bufferedWords.size()
+        || (!deferredSteps.isEmpty()
+            && bufferedWords.getLong(readOffset + EventWords.STEP)
+                >= deferredSteps.getFirst().getStep())) {
       return false;
     }
     for (int word = 0; word < EventWords.WORD_COUNT; word++) {
@@ -121,7 +141,8 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
 
   @Override
   public long getDrainedStep(long finalStep) {
-    return Math.min(finalStep, progressStep);
+    return Math.min(
+        finalStep, deferredSteps.isEmpty() ? progressStep : deferredSteps.getFirst().getStep() - 1);
   }
 
   @Override
@@ -131,6 +152,29 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
 
   @Override
   public void onStep(FeedStep step) {
+    if (deferredSteps.isEmpty() && !isDeferred(step)) {
+      deliverStep(step);
+    } else {
+      lastBufferedStep = step.getStep();
+      deferredSteps.add(copyStep(step));
+    }
+  }
+
+  private static FeedStep copyStep(FeedStep step) {
+    var buffer = new UnsafeBuffer(new byte[FeedRecord.BYTES]);
+    for (int word = 0; word < FeedRecord.WORD_COUNT; word++) {
+      buffer.putLong(word * Long.BYTES, step.getWord(word), ByteOrder.LITTLE_ENDIAN);
+    }
+    var copy = new FeedStep();
+    copy.wrap(buffer, 0);
+    return copy;
+  }
+
+  private boolean isDeferred(FeedStep step) {
+    return recovery != null && step.getEpoch() > revokedSteps.getReportedEpoch();
+  }
+
+  private void deliverStep(FeedStep step) {
     if (recovery != null) {
       recovery.matchStep(step);
     } else if (finder != null) {
@@ -141,7 +185,7 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
   @Override
   public void onEvent(long header, long step, long orderId, long priceQuantity) {
     if (step != firstStep || skipCount-- <= 0) {
-      lastEventStep = step;
+      lastBufferedStep = step;
       bufferedWords.addLong(header);
       bufferedWords.addLong(step);
       bufferedWords.addLong(orderId);
@@ -156,6 +200,7 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
 
   private void clearBuffer() {
     bufferedWords.clear();
+    deferredSteps.clear();
     readOffset = 0;
   }
 }

@@ -28,7 +28,7 @@ public final class RevokedStepsReporter implements RevokedSteps {
   /** Reports each epoch whose results and events in the state have all had their outcomes. */
   public void reportEndedEpochs(LaneListener listener) {
     while (nextIndex < finality.getEpochCount() && hasEnteredEpoch(finality.getEpoch(nextIndex))) {
-      epoch = nextIndex == 0 ? 0 : finality.getEpoch(nextIndex - 1);
+      epoch = getReportedEpoch();
       nextEpoch = finality.getEpoch(nextIndex);
       firstStep = finality.getFirstStep(nextIndex);
       // No epoch precedes epoch 1.
@@ -37,6 +37,11 @@ public final class RevokedStepsReporter implements RevokedSteps {
       }
       nextIndex++;
     }
+  }
+
+  /** Returns the last epoch whose predecessors have all been reported, or 0. */
+  int getReportedEpoch() {
+    return nextIndex == 0 ? 0 : finality.getEpoch(nextIndex - 1);
   }
 
   private boolean hasEnteredEpoch(int startedEpoch) {
@@ -58,5 +63,11 @@ public final class RevokedStepsReporter implements RevokedSteps {
   @Override
   public int getNextEpoch() {
     return nextEpoch;
+  }
+
+  @Override
+  public boolean mayIncludeUnreportedOutcomes() {
+    long untrackedStep = state.getUntrackedStep();
+    return epoch != 0 && untrackedStep != 0 && firstStep >= untrackedStep && state.replayStep != 0;
   }
 }

@@ -31,6 +31,9 @@ public final class LaneFiles implements AutoCloseable {
   private final long generation;
   private final @Nullable MappedFile durableStateFile;
 
+  /** The state file, if this object has created it. */
+  private final @Nullable Path newStatePath;
+
   public LaneFiles(Path directory, int lane, LaneClientOptions options) {
     this.directory = directory;
     try {
@@ -44,7 +47,8 @@ public final class LaneFiles implements AutoCloseable {
           Objects.requireNonNullElse(
               options.stateFile, LaneDirectory.getLanePath(directory, lane, "state"));
       acquireStateLock(statePath);
-      if (!Files.exists(statePath)) {
+      newStatePath = Files.exists(statePath) ? null : statePath;
+      if (newStatePath != null) {
         long stateBytes = LaneMemory.getStateBytes(control.getSettings(), options);
         MappedFile.create(statePath, stateBytes, _ -> {});
         assignToDirectoryOwner(statePath);
@@ -79,6 +83,13 @@ public final class LaneFiles implements AutoCloseable {
         : CompletableFuture.runAsync(
             durableStateFile.getSegment()::force,
             task -> Thread.ofPlatform().name("novara-flush").daemon().start(task));
+  }
+
+  /** Reverts the creation of the state file. Call it before {@link #close} releases its lock. */
+  public void deleteNewStateFile() throws IOException {
+    if (newStatePath != null) {
+      Files.deleteIfExists(newStatePath);
+    }
   }
 
   /** Returns true if the directory now holds a complete control file of another generation. */

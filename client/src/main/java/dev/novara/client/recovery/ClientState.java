@@ -31,10 +31,10 @@ import org.agrona.UnsafeApi;
  *             for each block of cursors, the sequence number of its oldest open result plus 1
  * offset 128  two blocks of cursors; the commit count's lowest bit selects the valid one
  * offset 384  first and last step of the unreported gap before the first position, or 0
- * offset 400  boot id of the host on which the state was last opened
+ * offset 400  boot id of the host on which the state was last opened, or UNCHECKED_BOOT_ID
  * offset 408  the sequence floor, or 0: see {@link #reserveSequences}
  * offset 416  the {@link ResumeCheck}
- * offset 440  unused
+ * offset 440  the {@link #getUntrackedStep untracked step}, or 0
  * offset 448  open results, open events, unanswered requests, then the {@link KnownHistory}
  * </pre>
  */
@@ -64,7 +64,11 @@ public final class ClientState implements SavedRequests {
   private static final int BOOT_ID_OFFSET = 400;
   private static final int SEQUENCE_FLOOR_OFFSET = 408;
   private static final int RESUME_CHECK_OFFSET = 416;
-  private static final int QUEUES_OFFSET = 448;
+  private static final int UNTRACKED_STEP_OFFSET = 440;
+  static final int QUEUES_OFFSET = 448;
+
+  /** Replaces the boot id until a client has a feed for the check, or has accepted the gap. */
+  private static final long UNCHECKED_BOOT_ID = -1;
 
   /** A lane takes hours for this many sequence numbers, so no write-back lacks more. */
   private static final long SEQUENCE_SKIP = Response.SEQUENCE_COUNT_MASK + 1;
@@ -83,6 +87,7 @@ public final class ClientState implements SavedRequests {
   public final ResumeCheck resumeCheck;
   public final int requestCapacity;
   private final long address;
+  private final long sizeBytes;
   private final long requestsAddress;
 
   /** The generation of the lane directory on which the unanswered requests were sent. */
@@ -127,6 +132,9 @@ public final class ClientState implements SavedRequests {
   /** Whether the state is of another boot, and raises its floor only if it proves to be old. */
   private boolean isReserveDeferred;
 
+  /** Whether the state is of another boot, in which its last client was not closed. */
+  private boolean isPossiblyOld;
+
   /** Loads the state at {@code address}, or initializes it if the memory is zeroed. */
   public ClientState(
       long address, long sizeBytes, int lane, int requestCapacity, int openCapacity) {
@@ -141,6 +149,7 @@ public final class ClientState implements SavedRequests {
       UnsafeApi.putLongRelease(null, address, MAGIC);
     }
     checkHeader(sizeBytes, lane);
+    this.sizeBytes = sizeBytes;
     this.requestCapacity = (int) getWord(REQUEST_CAPACITY_OFFSET);
     int capacity = (int) getWord(OPEN_CAPACITY_OFFSET);
     long eventsAddress = address + QUEUES_OFFSET + (long) capacity * Response.ENTRY_BYTES;
@@ -157,6 +166,11 @@ public final class ClientState implements SavedRequests {
     history = new KnownHistory(address + sizeBytes - KnownHistory.SIZE_BYTES);
     resumeCheck = new ResumeCheck(address + RESUME_CHECK_OFFSET, history);
     commitCount = getWord(COMMIT_COUNT_OFFSET);
+    if (commitCount == 0) {
+      // No open has succeeded, so every word was stored by one that failed or was killed.
+      UnsafeApi.setMemory(address + CLUSTER_ID_OFFSET, QUEUES_OFFSET - CLUSTER_ID_OFFSET, (byte) 0);
+      history.truncate(0);
+    }
     sequenceFloor = getWord(SEQUENCE_FLOOR_OFFSET);
     loadCursors();
     // An interrupted resumeAt or skipRequestSequences has moved only answeredEnd.
@@ -210,8 +224,20 @@ public final class ClientState implements SavedRequests {
     }
   }
 
-  /** Refuses a file whose pages are of different ages, as they can be after a crash of the host. */
+  /** Copies the parts of this state that an {@code open} changes. */
+  public StateSnapshot createSnapshot() {
+    return new StateSnapshot(address, sizeBytes);
+  }
+
+  /**
+   * Refuses a file whose pages are of different ages, as they can be after a crash of the host, and
+   * one whose history may not match its cursors.
+   */
   public void checkOpenEntries() {
+    if (resumeCheck.isResumeIncomplete()) {
+      throw new NovaraException(
+          "the last client was killed while it stored its resume step: name a resume step again");
+    }
     if (!areEventsIntact() || !areResultsIntact() || !areRequestsIntact()) {
       throw new NovaraException(
           "the state file's open results are damaged, as after a crash of its host: name a resume step");
@@ -291,13 +317,26 @@ public final class ClientState implements SavedRequests {
           "the resume point belongs to cluster %x, not to %x".formatted(point.clusterId, boundId));
     }
     bindCluster(point.clusterId);
+    // A state with a position before the point is not that of the program's last client.
+    if (isPossiblyOld
+        || eventStep < point.getStep()
+        || getUntrackedStep() != 0
+        || !areResultsIntact()
+        || !areEventsIntact()) {
+      storeUntrackedStep(point.getStep());
+    }
     raiseDeferredFloor();
     if (!hasInheritedEntries()) {
-      UnsafeApi.putLong(
-          address + INHERITED_INCARNATION_OFFSET,
-          history.findIncarnation(history.findGeneration(Long.MAX_VALUE)));
+      if (!resumeCheck.isResumeIncomplete()) {
+        UnsafeApi.putLong(
+            address + INHERITED_INCARNATION_OFFSET,
+            history.findIncarnation(history.findGeneration(Long.MAX_VALUE)));
+      }
+      // Inherited entries get no delay notice, so this cursor now bounds the delivered ones.
+      results.delayedEnd = Math.max(results.delayedEnd, results.deliveredEnd);
+      events.delayedEnd = Math.max(events.delayedEnd, events.deliveredEnd);
     }
-    resumeCheck.resumeAt(point, eventStep);
+    resumeCheck.beginResume(point, eventStep);
     if (areResultsIntact()) {
       results.deliveredEnd = getStoredResultEnd();
     } else {
@@ -313,6 +352,7 @@ public final class ClientState implements SavedRequests {
     long passedStep = point.history.length == 0 ? point.getStep() - 1 : history.getFinalStep();
     results.dropEntriesThrough(passedStep);
     events.dropEntriesThrough(passedStep);
+    results.reopenPendingEntries();
     answeredEnd = publishedEnd;
     answeredEpoch = 0;
     answeredStep = 0;
@@ -325,16 +365,35 @@ public final class ClientState implements SavedRequests {
     }
     storeReceivedEnd(publishedEnd);
     storeStartGap(0, 0);
+    resumeCheck.completeResume();
   }
 
   /**
-   * Returns true while results or events from before a resume are open. The replay begins after
-   * them, and repeats those that are final.
+   * Returns the step from which an earlier client can have had results or events that this state
+   * lacks, or 0. It lasts until the replay has ended.
+   */
+  public long getUntrackedStep() {
+    return getWord(UNTRACKED_STEP_OFFSET);
+  }
+
+  private void storeUntrackedStep(long step) {
+    UnsafeApi.putLongRelease(null, address + UNTRACKED_STEP_OFFSET, step);
+  }
+
+  /** Records that every outcome of the earlier clients has been reported. */
+  void completeReplay() {
+    replayStep = 0;
+    storeUntrackedStep(0);
+  }
+
+  /**
+   * Returns true while results or events from before a resume are undecided. The replay begins
+   * after them, and repeats those that are final.
    */
   public boolean hasInheritedEntries() {
     return eventEpoch == 0
         && replayStep != 0
-        && (results.head != results.deliveredEnd || events.head != receivedEventEnd);
+        && (events.head != receivedEventEnd || results.hasUndecidedEntry());
   }
 
   /** Returns the incarnation of the newest inherited entries, or 0. */
@@ -361,7 +420,8 @@ public final class ClientState implements SavedRequests {
   public void reserveSequences(ControlBlock control) {
     if (commitCount > 0 && generation != control.getGeneration()) {
       isReserveDeferred = true;
-      if (getWord(CLOSED_COUNT_OFFSET) != commitCount + 1) {
+      isPossiblyOld = getWord(CLOSED_COUNT_OFFSET) != commitCount + 1;
+      if (isPossiblyOld) {
         raiseDeferredFloor();
       }
     }
@@ -416,12 +476,36 @@ public final class ClientState implements SavedRequests {
    * were sent and became final.
    */
   public void replayAfterBoot(ControlBlock control, boolean hasFeed) {
-    // Without a feed, the same steps are reported as an event gap.
-    if (hasFeed && eventStep != 0 && replayStep == 0 && generation != control.getGeneration()) {
+    boolean isUnchecked = getWord(BOOT_ID_OFFSET) == UNCHECKED_BOOT_ID;
+    boolean isCheckDue = eventStep != 0 && (isUnchecked || generation != control.getGeneration());
+    if (isCheckDue && isPossiblyOld && getUntrackedStep() == 0) {
+      storeUntrackedStep(getResumePoint().getStep());
+    }
+    if (isCheckDue && hasFeed && replayStep == 0) {
       replayStep = 1;
       commit();
     }
-    UnsafeApi.putLongRelease(null, address + BOOT_ID_OFFSET, control.getBootId());
+    // Without a feed, the same steps are reported as an event gap.
+    storeBootId(isCheckDue && !hasFeed ? UNCHECKED_BOOT_ID : control.getBootId());
+  }
+
+  /** Ends the check after a boot for a client without a feed, whose listener has had the gap. */
+  public void skipBootCheck(long bootId) {
+    if (getWord(BOOT_ID_OFFSET) == UNCHECKED_BOOT_ID) {
+      storeUntrackedStep(0);
+      storeBootId(bootId);
+    }
+  }
+
+  private void storeBootId(long bootId) {
+    UnsafeApi.putLongRelease(null, address + BOOT_ID_OFFSET, bootId);
+  }
+
+  /** Returns the first step with an event that has not been delivered, or an earlier one. */
+  public long getFirstUndeliveredStep() {
+    long step =
+        events.deliveredEnd < receivedEventEnd ? events.getStep(events.deliveredEnd) : eventStep;
+    return getStartGapFirstStep() == 0 ? step : Math.min(step, getStartGapFirstStep());
   }
 
   /** Returns the first step that may have a result or an event without a reported outcome. */

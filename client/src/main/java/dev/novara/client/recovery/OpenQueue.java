@@ -6,12 +6,20 @@ import org.agrona.UnsafeApi;
 
 /**
  * A ring, in the state file, of results or events that are neither final nor revoked. Every entry
- * starts with a header word whose high half is the epoch, then the step, then a clock reading.
+ * starts with a header word whose high half is the epoch, then the step, then a clock reading. In
+ * an {@linkplain ClientState#hasInheritedEntries inherited} entry that is decided, a negative mark
+ * replaces that reading.
  */
 public final class OpenQueue {
   public static final int HEADER_OFFSET = 0;
   public static final int STEP_OFFSET = 8;
   public static final int TIME_OFFSET = 16;
+
+  /** The inherited entry needs no further callback. */
+  private static final long ENDED_MARK = -1;
+
+  /** The inherited entry is final, and gets that outcome when the replay has passed its step. */
+  private static final long PENDING_MARK = -2;
 
   private final long address;
   private final int capacity;
@@ -21,7 +29,10 @@ public final class OpenQueue {
   /** The oldest open entry. */
   public long head;
 
-  /** Entries below it were reported as delayed, or have ended. */
+  /**
+   * Entries below it were reported as delayed, or have ended. Inherited entries from it on may not
+   * have been passed to the listener.
+   */
   public long delayedEnd;
 
   /** Entries below it were passed to the listener. */
@@ -51,6 +62,45 @@ public final class OpenQueue {
   public void removeHead() {
     head++;
     delayedEnd = Math.max(delayedEnd, head);
+  }
+
+  /** Records the decision on an inherited entry, after its callbacks. */
+  public void markInheritedEntry(long index, boolean isEnded) {
+    storeTime(index, isEnded ? ENDED_MARK : PENDING_MARK);
+    delayedEnd = Math.max(delayedEnd, index + 1);
+  }
+
+  /** Returns whether entry {@code index} is inherited and decided. */
+  public boolean isMarked(long index) {
+    return isEnded(index) || getTimeNanos(index) == PENDING_MARK;
+  }
+
+  /** Returns whether entry {@code index} is inherited, and needs no further callback. */
+  public boolean isEnded(long index) {
+    return getTimeNanos(index) == ENDED_MARK;
+  }
+
+  public void dropEndedEntries() {
+    while (head < deliveredEnd && isEnded(head)) {
+      removeHead();
+    }
+  }
+
+  boolean hasUndecidedEntry() {
+    long index = head;
+    while (index < deliveredEnd && isMarked(index)) {
+      index++;
+    }
+    return index < deliveredEnd;
+  }
+
+  /** Makes the next replay decide them again, because a restore can have removed their steps. */
+  void reopenPendingEntries() {
+    for (long index = head; index < deliveredEnd; index++) {
+      if (getTimeNanos(index) == PENDING_MARK) {
+        storeTime(index, 0);
+      }
+    }
   }
 
   /** Removes the oldest entries while their step is at most {@code lastStep}. */
@@ -115,9 +165,13 @@ public final class OpenQueue {
   void limitTimes(long end, long timeNanos) {
     for (long index = head; index < end; index++) {
       if (getTimeNanos(index) - timeNanos > 0) {
-        UnsafeApi.putLong(getEntryAddress(index) + TIME_OFFSET, timeNanos);
+        storeTime(index, timeNanos);
       }
     }
+  }
+
+  private void storeTime(long index, long timeWord) {
+    UnsafeApi.putLongRelease(null, getEntryAddress(index) + TIME_OFFSET, timeWord);
   }
 
   public long getTimeNanos(long index) {

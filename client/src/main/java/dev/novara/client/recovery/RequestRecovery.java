@@ -31,6 +31,9 @@ public final class RequestRecovery {
   /** The time of an old request can be of another clock, and so later than this. */
   private final long startNanos;
 
+  /** The first step of this client's replay. Another program's requests can follow the probe. */
+  private final long firstReplayStep;
+
   private final long probeHeader;
   private final long retryIntervalNanos;
   private long lastProbeNanos;
@@ -48,6 +51,7 @@ public final class RequestRecovery {
     this.state = state;
     this.lane = lane;
     startNanos = nowNanos;
+    firstReplayStep = state.replayStep;
     this.finality = finality;
     this.channel = channel;
     this.dispatcher = dispatcher;
@@ -77,18 +81,21 @@ public final class RequestRecovery {
       return false;
     }
     Outcome outcome = getProbeOutcome();
-    if (outcome == Outcome.FINAL && probeStep < state.replayStep) {
+    if (outcome == Outcome.FINAL && probeStep < firstReplayStep) {
       throw new NovaraException(
           "cannot resume from step %d, because the venue's log ended at step %d"
-              .formatted(state.replayStep, probeStep - 1));
+              .formatted(firstReplayStep, probeStep - 1));
     }
     boolean isPastProbe =
         outcome == Outcome.FINAL && state.hasReceivedEvents(probeEpoch, probeStep);
     if (isPastProbe) {
       dispatcher.receiveBusyResponses(state.getPublishedEnd());
     }
-    if (state.answeredEnd == state.getPublishedEnd() && (isPastProbe || state.replayStep == 0)) {
-      state.replayStep = 0;
+    OpenQueue results = state.results;
+    if (state.answeredEnd == state.getPublishedEnd()
+        && (isPastProbe || state.replayStep == 0)
+        && (results.head == results.deliveredEnd || !results.isMarked(results.head))) {
+      state.completeReplay();
       return true;
     }
     if (outcome == Outcome.REVOKED && nowNanos - lastProbeNanos >= retryIntervalNanos) {

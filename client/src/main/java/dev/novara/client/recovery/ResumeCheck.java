@@ -10,7 +10,8 @@ import org.agrona.UnsafeApi;
  * incarnation in which the firm saw them, so no later incarnation may begin among them.
  *
  * <pre>
- * offset 0   the step at which the state started without a position, or 0
+ * offset 0   the step at which the state started without a position, or 0; its complement
+ *            from {@link #beginResume} to {@link #completeResume}
  * offset 8   the resume step, or 0 if it came with a history
  * offset 16  its incarnation; with a low half of 0, any incarnation of that generation
  * </pre>
@@ -38,16 +39,18 @@ public final class ResumeCheck {
    *
    * @param eventStep the step of the state's position, or 0 if it has none
    */
-  void resumeAt(ResumePoint point, long eventStep) {
+  void beginResume(ResumePoint point, long eventStep) {
     long step = point.getStep();
+    long startStep =
+        isResumeIncomplete() ? ~UnsafeApi.getLong(address) : UnsafeApi.getLong(address);
+    storeStartStep(~startStep);
     if (point.history.length > 0) {
       history.load(point.history);
       storeExpectation(0, 0);
     } else {
       int generation = history.findGeneration(step - 1);
       boolean isBare = point.incarnation == ResumePoint.UNKNOWN_INCARNATION;
-      boolean isDelivered =
-          eventStep != 0 && step >= UnsafeApi.getLong(address) && step - 1 <= eventStep;
+      boolean isDelivered = eventStep != 0 && step >= startStep && step - 1 <= eventStep;
       if (isBare && (generation == 0 || isDelivered)) {
         storeExpectation(step, (long) generation << Integer.SIZE);
       } else if (isBare) {
@@ -60,7 +63,16 @@ public final class ResumeCheck {
       }
     }
     history.truncate(step - 1);
+  }
+
+  /** Records that the committed cursors are those of the point of {@link #beginResume}. */
+  void completeResume() {
     storeStartStep(0);
+  }
+
+  /** Returns true if the history can be that of a resume point, and the cursors of another. */
+  boolean isResumeIncomplete() {
+    return UnsafeApi.getLong(address) < 0;
   }
 
   /** Returns the point of {@code step}. It repeats the expectation until the history has met it. */

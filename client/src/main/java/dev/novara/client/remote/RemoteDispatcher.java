@@ -46,6 +46,9 @@ public final class RemoteDispatcher {
 
   private boolean hasBeenBound;
 
+  /** True from the start at a resume point to the end of the first bind's replay. */
+  private boolean isResuming;
+
   /** The epoch of every open result and event. */
   private int epoch;
 
@@ -71,6 +74,7 @@ public final class RemoteDispatcher {
     this.listener = listener;
     this.foreignStepHandler = foreignStepHandler;
     hasPosition = point != null;
+    isResuming = point != null;
     completeStep = point == null ? 0 : point.getStep() - 1;
     history = new RemoteHistory(point == null ? ResumePoint.ofStep(1) : point);
   }
@@ -172,6 +176,7 @@ public final class RemoteDispatcher {
     onFinality(fenceStep);
     deliverBusyResponses(requests.nextSequence);
     hasBeenBound = true;
+    isResuming = false;
   }
 
   void onResponse(int resultCode, long step, long detail) throws ProtocolException {
@@ -248,7 +253,7 @@ public final class RemoteDispatcher {
       revokeEntries();
       // No epoch precedes epoch 1.
       if (next.epoch() > 1) {
-        listener.onStepsRevoked(history.getRevokedSteps(enteredEpochCount));
+        listener.onStepsRevoked(history.getRevokedSteps(enteredEpochCount, isResuming));
       }
       if (hasPosition) {
         completeStep = Math.max(completeStep, next.firstStep() - 1);

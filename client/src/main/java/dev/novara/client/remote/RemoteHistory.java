@@ -4,6 +4,7 @@ import dev.novara.client.HistoryVerifier;
 import dev.novara.client.ResumePoint;
 import dev.novara.client.RevokedSteps;
 import dev.novara.client.feed.StartCheck;
+import dev.novara.client.recovery.KnownHistory;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
@@ -12,19 +13,26 @@ import java.net.ProtocolException;
 
 /** The final epochs that the gateways have named, checked against all that was known. */
 final class RemoteHistory {
-  private record EndedEpoch(int getEpoch, long getFirstStep, int getNextEpoch)
+  private record EndedEpoch(
+      int getEpoch, long getFirstStep, int getNextEpoch, boolean mayIncludeUnreportedOutcomes)
       implements RevokedSteps {}
 
+  private final ResumePoint initialPoint;
   private final HistoryVerifier verifier;
   private final StartCheck startCheck;
   private long clusterId;
   private EpochHistory history = EpochHistory.EMPTY;
 
+  /** Whether a history that includes the step of {@link #initialPoint} has passed all checks. */
+  private boolean isVerified;
+
   RemoteHistory(ResumePoint point) {
+    initialPoint = point;
     verifier = new HistoryVerifier(point, point.getStep() - 1);
     clusterId = point.clusterId;
+    // A history without epochs contradicts no restore.
     startCheck =
-        point.history.length > 0 || point.getStep() == 1
+        point.history.length > KnownHistory.encodeEmpty().length || point.getStep() == 1
             ? StartCheck.NONE
             : new StartCheck(point.getStep(), Math.max(0, point.incarnation));
   }
@@ -66,6 +74,7 @@ final class RemoteHistory {
     }
     verifier.verifyFinality(finalStep, history);
     startCheck.verifyHistory(history, finalStep);
+    isVerified |= finalStep >= initialPoint.getStep();
     return history.getEpochOfStep(finalStep);
   }
 
@@ -73,14 +82,24 @@ final class RemoteHistory {
     return history;
   }
 
-  /** Returns the steps that the start of entry {@code index} has revoked. */
-  RevokedSteps getRevokedSteps(int index) {
+  /**
+   * Returns the steps that the start of entry {@code index} has revoked.
+   *
+   * @param isResuming whether they can be those of an earlier client
+   */
+  RevokedSteps getRevokedSteps(int index, boolean isResuming) {
     EpochHistory.Entry entry = history.entries().get(index);
     return new EndedEpoch(
-        history.getFirstEntries(index).getLastEpoch(), entry.firstStep(), entry.epoch());
+        history.getFirstEntries(index).getLastEpoch(),
+        entry.firstStep(),
+        entry.epoch(),
+        isResuming && index > 0 && entry.firstStep() >= initialPoint.getStep());
   }
 
+  /** Returns the initial point until it is verified, so that the next client checks it again. */
   ResumePoint getResumePoint(long step) {
-    return new ResumePoint(step, clusterId, verifier.getResumePoint(step).history);
+    return isVerified
+        ? new ResumePoint(step, clusterId, verifier.getResumePoint(step).history)
+        : initialPoint;
   }
 }

@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +63,18 @@ final class LaneFilesTest {
       assertThatThrownBy(() -> openLane(0)).hasMessageStartingWith("lane 0 is in use");
     }
     assertThatThrownBy(() -> openLane(2)).hasMessageContaining("from 0 to 1, but is 2");
+  }
+
+  @Test
+  void refusedFirstOpenLeavesNoStateFile() {
+    Path stateFile = root.resolve("state");
+    var options =
+        new LaneClientOptions()
+            .setStateFile(stateFile)
+            .setCancelOnDisconnect(Duration.ofNanos(1), 0);
+    assertThatThrownBy(() -> LaneClient.open(directory, 0, NO_LISTENER, options))
+        .hasMessageContaining("timeout must be at least");
+    assertThat(stateFile).doesNotExist();
   }
 
   @Test
