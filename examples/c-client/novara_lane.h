@@ -2,10 +2,11 @@
  * A header-only client for one Novara lane, in C11. It follows docs/protocol/lanes.md and
  * docs/protocol/events.md. After a change of the lane format, recompile with the new header.
  *
- * One thread uses a lane. novara_offer and novara_poll_response make no system call. The library
- * stores no state, so a restarted program must read its open results from the feed. Names that
- * start with novara_internal_ are not part of the interface. Define _POSIX_C_SOURCE as 200809L or
- * higher before the first include.
+ * One thread uses a lane. While a sequencer runs on its host, novara_offer and novara_poll_response
+ * make no system call, and novara_poll_event makes one only for a new epoch or position. The library
+ * stores no state, so a restarted program must read its open results from the feed. Names that start
+ * with novara_internal_ are not part of the interface. Define _POSIX_C_SOURCE as 200809L or higher
+ * before the first include.
  */
 #ifndef NOVARA_LANE_H
 #define NOVARA_LANE_H
@@ -33,7 +34,8 @@ enum novara_status {
   NOVARA_LANE_IN_USE,
   NOVARA_LANE_DETACHED,
   NOVARA_DAMAGED,
-  NOVARA_EVENTS_LOST
+  NOVARA_EVENTS_LOST,
+  NOVARA_DIRECTORY_REPLACED /* Close the lane, and open it again. */
 };
 
 enum novara_type {
@@ -87,6 +89,7 @@ struct novara_event {
   uint8_t kind;
   uint64_t epoch, step, order_id;
   int32_t price, quantity;
+  uint8_t side; /* NOVARA_BUY or NOVARA_SELL */
 };
 
 enum { NOVARA_INTERNAL_NO_SEAT = 3, NOVARA_INTERNAL_STEP_RANGE = 1 << 20 };
@@ -103,6 +106,24 @@ struct novara_internal_open_request {
   uint64_t client_order_id;
 };
 
+/* The next event to deliver. It names no ring entry, so any ring that holds it can serve it. */
+struct novara_internal_event_position {
+  /* The step is 0 until the position is known, and the epoch until the history has that step. */
+  uint64_t epoch, step, index_in_step;
+  /* The epoch's index in the final history, and its successor there, or 0 if it has none yet. */
+  uint64_t history_index, next_epoch, next_first_step;
+  bool is_attached;
+  uint64_t seat, cursor;
+  /* The entries below barrier_tail wait for the responses of the requests below barrier_end. */
+  uint64_t barrier_tail, barrier_end;
+};
+
+/* The most advanced final position of all seats. `seat` has the longest history. */
+struct novara_internal_finality {
+  uint64_t step, epoch_count, seat;
+  bool has_been_current;
+};
+
 /* Its fields are private. */
 struct novara_lane {
   struct novara_internal_mapping control, requests, finality, events;
@@ -111,7 +132,7 @@ struct novara_lane {
   int64_t bound_nanos;
   uint64_t tail_word, cancel_flags, published_end, delivered_end;
   struct novara_internal_open_request *open_requests;
-  uint64_t event_cursors[NOVARA_INTERNAL_NO_SEAT];
+  struct novara_internal_event_position position;
   /* The last decision that was read. */
   uint64_t seat, epoch, committed_step;
   int64_t cutoff_nanos;
@@ -130,7 +151,8 @@ static inline const char *novara_describe_status(enum novara_status status) {
       "the lane has another client",
       "the lane is detached",
       "the request file was damaged: read the results from the feed",
-      "events were overwritten: read them from the feed"};
+      "no ring of this host holds the next events: read them from the feed",
+      "the lane directory was deleted or created again: open the lane again"};
   return DESCRIPTIONS[status];
 }
 
@@ -236,6 +258,23 @@ static inline char *novara_internal_get_finality_record(const struct novara_lane
   return lane->finality.address + 128 + seat * (256 + 16 * lane->epoch_capacity);
 }
 
+static inline struct novara_internal_finality novara_internal_read_finality(
+    const struct novara_lane *lane) {
+  struct novara_internal_finality finality = {0};
+  for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
+    char *record = novara_internal_get_finality_record(lane, seat);
+    finality.has_been_current |= novara_internal_load(record, 136) != 0;
+    uint64_t step = novara_internal_load(record, 0);
+    uint64_t epoch_count = novara_internal_load(record, 8);
+    if (step > finality.step) finality.step = step;
+    if (epoch_count > finality.epoch_count) {
+      finality.epoch_count = epoch_count;
+      finality.seat = seat;
+    }
+  }
+  return finality;
+}
+
 static inline enum novara_status novara_internal_attach(struct novara_lane *lane,
                                                         const char *directory, uint16_t firm) {
   if (!novara_internal_map_file(&lane->control, directory, NULL, "control", O_RDONLY) ||
@@ -272,7 +311,7 @@ static inline enum novara_status novara_internal_attach(struct novara_lane *lane
   lane->open_requests = calloc(lane->ring_capacity, sizeof *lane->open_requests);
   if (!lane->open_requests ||
       !novara_internal_map_file(&lane->requests, directory, lane, "requests", O_RDWR) ||
-      !novara_internal_map_file(&lane->events, directory, lane, "events", O_RDONLY)) {
+      !novara_internal_map_file(&lane->events, directory, lane, "events", O_RDWR)) {
     return NOVARA_SYSTEM_ERROR;
   }
   if (lane->requests.size != 4096 + 64 * lane->seat_count * lane->ring_capacity) {
@@ -280,9 +319,8 @@ static inline enum novara_status novara_internal_attach(struct novara_lane *lane
   }
   lane->tail_word = novara_internal_load(lane->requests.address, 64 * lane->index);
   lane->published_end = lane->delivered_end = lane->tail_word & NOVARA_INTERNAL_TAG_MASK;
-  for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
-    lane->event_cursors[seat] = novara_internal_load(novara_internal_get_event_ring(lane, seat), 0);
-  }
+  struct novara_internal_finality final_position = novara_internal_read_finality(lane);
+  if (final_position.has_been_current) lane->position.step = final_position.step + 1;
   novara_internal_read_decision(lane);
   return NOVARA_OK;
 }
@@ -308,7 +346,24 @@ static inline enum novara_status novara_open(struct novara_lane *lane, const cha
   return status;
 }
 
-/* Enqueues `request`, or returns NOVARA_RING_FULL or NOVARA_CLOSED_INTERVAL. */
+/* It makes a system call only if no heartbeat of a sequencer is within 100 finality bounds. */
+static inline bool novara_internal_is_directory_replaced(const struct novara_lane *lane) {
+  int64_t timeout_nanos = 100 * (int64_t)novara_internal_load(lane->control.address, 64);
+  int64_t now_nanos = novara_read_clock();
+  for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
+    int64_t heartbeat_nanos =
+        (int64_t)novara_internal_load(novara_internal_get_finality_record(lane, seat), 128);
+    /* The heartbeat of an earlier boot can be in the future. */
+    if (heartbeat_nanos != 0 && llabs(now_nanos - heartbeat_nanos) <= timeout_nanos) return false;
+  }
+  struct stat status;
+  return fstat(lane->finality_descriptor, &status) == 0 && status.st_nlink == 0;
+}
+
+/*
+ * Enqueues `request`, or returns NOVARA_RING_FULL, NOVARA_CLOSED_INTERVAL or
+ * NOVARA_DIRECTORY_REPLACED.
+ */
 static inline enum novara_status novara_offer(struct novara_lane *lane,
                                               const struct novara_request *request) {
   uint64_t sequence = lane->published_end;
@@ -318,7 +373,9 @@ static inline enum novara_status novara_offer(struct novara_lane *lane,
   uint64_t interval = novara_internal_load(lane->control.address, 512);
   if (((uint64_t)now_nanos - (interval >> 20)) << 20 >> 20 < (interval & 0xFFFFF) ||
       now_nanos - lane->cutoff_nanos > lane->bound_nanos * 5 / 4) {
-    return NOVARA_CLOSED_INTERVAL;
+    novara_internal_store(lane->events.address, 40, (uint64_t)now_nanos);
+    return novara_internal_is_directory_replaced(lane) ? NOVARA_DIRECTORY_REPLACED
+                                                       : NOVARA_CLOSED_INTERVAL;
   }
 
   uint64_t slot_index = lane->seat == NOVARA_INTERNAL_NO_SEAT ? 0 : lane->seat;
@@ -375,7 +432,8 @@ static inline bool novara_internal_is_possible_step(const struct novara_lane *la
 
 /*
  * Delivers the first response of the oldest open request, or returns NOVARA_NOT_READY. After
- * NOVARA_DAMAGED the responses are unknown, and the lane can only be closed.
+ * NOVARA_DAMAGED or NOVARA_DIRECTORY_REPLACED the responses are unknown, and the lane can only be
+ * closed.
  */
 static inline enum novara_status novara_poll_response(struct novara_lane *lane,
                                                       struct novara_response *response) {
@@ -384,11 +442,13 @@ static inline enum novara_status novara_poll_response(struct novara_lane *lane,
   struct novara_internal_open_request *request =
       &lane->open_requests[sequence & (lane->ring_capacity - 1)];
   if (request->timestamp > lane->cutoff_nanos) novara_internal_poll_notification(lane);
-  if (request->timestamp > lane->cutoff_nanos &&
-      novara_read_clock() - request->timestamp > lane->bound_nanos) {
-    novara_internal_read_decision(lane);
+  bool is_late = request->timestamp > lane->cutoff_nanos &&
+                 novara_read_clock() - request->timestamp > lane->bound_nanos;
+  if (is_late) novara_internal_read_decision(lane);
+  if (request->timestamp > lane->cutoff_nanos) {
+    return is_late && novara_internal_is_directory_replaced(lane) ? NOVARA_DIRECTORY_REPLACED
+                                                                  : NOVARA_NOT_READY;
   }
-  if (request->timestamp > lane->cutoff_nanos) return NOVARA_NOT_READY;
 
   uint64_t word = novara_internal_load(request->slot, 40);
   uint64_t detail = novara_internal_load(request->slot, 56);
@@ -461,42 +521,230 @@ static inline enum novara_status novara_read_outcome(const struct novara_lane *l
     }
     if (is_in_history && step <= final_step) *outcome = NOVARA_FINAL;
   }
+  return *outcome == NOVARA_OPEN && novara_internal_is_directory_replaced(lane)
+             ? NOVARA_DIRECTORY_REPLACED
+             : NOVARA_OK;
+}
+
+static inline char *novara_internal_get_event_entry(const struct novara_lane *lane, uint64_t seat,
+                                                    uint64_t index) {
+  return novara_internal_get_event_ring(lane, seat) + 128 + 32 * (index % lane->event_capacity);
+}
+
+static inline uint64_t novara_internal_read_entry_epoch(const struct novara_lane *lane,
+                                                        uint64_t seat, uint64_t index) {
+  return novara_internal_load(novara_internal_get_event_entry(lane, seat, index), 0) >> 32;
+}
+
+static inline uint64_t novara_internal_read_oldest_index(const struct novara_lane *lane,
+                                                         uint64_t seat, uint64_t tail) {
+  uint64_t retained_count = lane->event_capacity / 8 * 7;
+  uint64_t lap_index = tail > retained_count ? tail - retained_count : 0;
+  uint64_t damage_index = novara_internal_load(novara_internal_get_event_ring(lane, seat), 8);
+  return lap_index > damage_index ? lap_index : damage_index;
+}
+
+/* Validates the earlier loads of entry `index`. The writer laps a ring before it clears the bit. */
+static inline bool novara_internal_is_retained(const struct novara_lane *lane, uint64_t seat,
+                                               uint64_t index) {
+  if (novara_internal_load(novara_internal_get_finality_record(lane, seat), 24) >> lane->index & 1) {
+    return false;
+  }
+  uint64_t tail = novara_internal_load(novara_internal_get_event_ring(lane, seat), 0);
+  return index <= tail && index >= novara_internal_read_oldest_index(lane, seat, tail);
+}
+
+/* Finds the position in a ring. An earlier entry of its epoch proves that no event is missing. */
+static inline bool novara_internal_attach_ring(struct novara_lane *lane) {
+  struct novara_internal_event_position *position = &lane->position;
+  for (uint64_t seat = 0; seat < lane->seat_count && !position->is_attached; seat++) {
+    uint64_t high = novara_internal_load(novara_internal_get_event_ring(lane, seat), 0);
+    uint64_t oldest = novara_internal_read_oldest_index(lane, seat, high), low = oldest;
+    while (low < high) {
+      uint64_t middle = low + (high - low) / 2;
+      uint64_t epoch = novara_internal_read_entry_epoch(lane, seat, middle);
+      uint64_t step = novara_internal_load(novara_internal_get_event_entry(lane, seat, middle), 8);
+      if (epoch == position->epoch ? step < position->step : epoch < position->epoch) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    position->is_attached =
+        low > oldest && novara_internal_read_entry_epoch(lane, seat, low - 1) == position->epoch &&
+        novara_internal_is_retained(lane, seat, low - 1);
+    position->seat = seat;
+    position->cursor = low + position->index_in_step;
+    position->barrier_tail = position->barrier_end = 0;
+  }
+  return position->is_attached;
+}
+
+/*
+ * Returns the first step of a lane that was opened before any sequencer of its host had the venue's
+ * position. The rings then had no older entries, so their start markers bound that step.
+ */
+static inline uint64_t novara_internal_find_start_step(const struct novara_lane *lane,
+                                                       uint64_t final_step) {
+  uint64_t last_step = final_step;
+  for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
+    if (novara_internal_load(novara_internal_get_event_ring(lane, seat), 0) == 0) continue;
+    uint64_t marker_step = novara_internal_load(novara_internal_get_event_entry(lane, seat, 0), 8);
+    if (!novara_internal_is_retained(lane, seat, 0)) marker_step = 0;
+    if (marker_step < last_step) last_step = marker_step;
+  }
+  return last_step + 1;
+}
+
+/* Gives the position its epoch and that epoch's end, as far as the final history has them. */
+static inline enum novara_status novara_internal_follow_history(
+    struct novara_lane *lane, struct novara_internal_finality finality) {
+  struct novara_internal_event_position *position = &lane->position;
+  uint64_t entry[2];
+  if (position->step == 0) {
+    if (!finality.has_been_current) return NOVARA_NOT_READY;
+    position->step = novara_internal_find_start_step(lane, finality.step);
+  }
+  if (position->epoch == 0) {
+    if (finality.epoch_count == 0 || position->step > finality.step + 1) return NOVARA_NOT_READY;
+    position->history_index = finality.epoch_count;
+    do {
+      if (!novara_internal_read_epoch(lane, finality.seat, --position->history_index, entry)) {
+        return NOVARA_SYSTEM_ERROR;
+      }
+    } while (position->history_index > 0 && entry[1] > position->step);
+    position->epoch = (uint32_t)entry[0];
+  }
+  if (position->next_epoch == 0 && position->history_index + 1 < finality.epoch_count) {
+    if (!novara_internal_read_epoch(lane, finality.seat, position->history_index + 1, entry)) {
+      return NOVARA_SYSTEM_ERROR;
+    }
+    position->next_epoch = (uint32_t)entry[0];
+    position->next_first_step = entry[1];
+  }
   return NOVARA_OK;
 }
 
 /*
- * Delivers an event that a sequencer of this host has published since novara_open, or returns
- * NOVARA_NOT_READY. The events of one epoch are in order, and all those of a step precede its
- * finality.
+ * Copies the entry at the position, and returns false after a lap or damage. If there is no entry,
+ * the epoch of `event` is 0.
+ */
+static inline bool novara_internal_peek_event(struct novara_lane *lane, struct novara_event *event) {
+  struct novara_internal_event_position *position = &lane->position;
+  uint64_t seat = position->seat, cursor = position->cursor;
+  bool is_valid = true;
+  *event = (struct novara_event){0};
+  if (cursor < novara_internal_load(novara_internal_get_event_ring(lane, seat), 0)) {
+    char *entry = novara_internal_get_event_entry(lane, seat, cursor);
+    uint64_t header = novara_internal_load(entry, 0), terms = novara_internal_load(entry, 24);
+    *event = (struct novara_event){.firm = (uint16_t)header,
+                                   .kind = header >> 16 & 15,
+                                   .epoch = header >> 32,
+                                   .step = novara_internal_load(entry, 8),
+                                   .order_id = novara_internal_load(entry, 16),
+                                   .price = (int32_t)terms,
+                                   .quantity = (int32_t)(terms >> 32),
+                                   .side = header >> 20 & 1};
+    /* A sequencer that starts on a zeroed tail overwrites the earlier epoch from index 0 on. */
+    is_valid = event->epoch == position->epoch
+                   ? event->step >= position->step && event->kind >= NOVARA_MAKER_FILL &&
+                         event->kind <= NOVARA_COMPLETE
+                   : event->epoch > position->epoch &&
+                         novara_internal_read_entry_epoch(lane, seat, cursor - 1) == position->epoch;
+  }
+  position->is_attached = is_valid && novara_internal_is_retained(lane, seat, cursor);
+  return position->is_attached;
+}
+
+/* Returns whether each request that can have been applied up to `event` has had its response. */
+static inline bool novara_internal_is_event_due(struct novara_lane *lane,
+                                                const struct novara_event *event) {
+  struct novara_internal_event_position *position = &lane->position;
+  /* A lane's applied requests keep their order. */
+  if (lane->delivered_end == lane->published_end ||
+      (event->epoch == lane->delivered_epoch ? event->step <= lane->delivered_step
+                                             : event->epoch < lane->delivered_epoch)) {
+    return true;
+  }
+  if (position->cursor >= position->barrier_tail) {
+    position->barrier_tail =
+        novara_internal_load(novara_internal_get_event_ring(lane, position->seat), 0);
+    position->barrier_end = lane->published_end;
+  }
+  return lane->delivered_end >= position->barrier_end;
+}
+
+static inline void novara_internal_advance_position(struct novara_lane *lane, uint64_t step) {
+  if (step > lane->position.step) {
+    lane->position.step = step;
+    lane->position.index_in_step = 0;
+  }
+}
+
+static inline enum novara_status novara_internal_read_event(struct novara_lane *lane,
+                                                            struct novara_event *event) {
+  struct novara_internal_event_position *position = &lane->position;
+  /* A step's events are published before it is final, so this precedes the loads of a tail. */
+  struct novara_internal_finality finality = novara_internal_read_finality(lane);
+  for (;;) {
+    enum novara_status status = novara_internal_follow_history(lane, finality);
+    if (status != NOVARA_OK) return status;
+    bool has_epoch_ended = position->next_epoch != 0;
+    uint64_t final_step = has_epoch_ended ? position->next_first_step - 1 : finality.step;
+    if (has_epoch_ended && position->step > final_step) {
+      *position = (struct novara_internal_event_position){
+          .epoch = position->next_epoch,
+          .step = position->next_first_step,
+          .history_index = position->history_index + 1};
+      continue;
+    }
+    if (!(position->is_attached && novara_internal_peek_event(lane, event)) &&
+        !(novara_internal_attach_ring(lane) && novara_internal_peek_event(lane, event))) {
+      return position->step <= final_step ? NOVARA_EVENTS_LOST : NOVARA_NOT_READY;
+    }
+    if (event->epoch == position->epoch && (!has_epoch_ended || event->step <= final_step)) {
+      if (!novara_internal_is_event_due(lane, event)) return NOVARA_NOT_READY;
+      novara_internal_advance_position(lane, event->step);
+      position->index_in_step++;
+      position->cursor++;
+      return NOVARA_OK;
+    }
+    novara_internal_advance_position(lane, final_step + 1);
+    if (!has_epoch_ended) return NOVARA_NOT_READY;
+  }
+}
+
+/*
+ * Delivers the lane's next event, or returns NOVARA_NOT_READY. The events begin after the step that
+ * was final at novara_open, and are in the order of their epochs and steps. Each follows the first
+ * responses of the earlier requests, so poll those too. Once a result of the lane is final, all
+ * events up to its step precede NOVARA_NOT_READY.
+ *
+ * It returns NOVARA_EVENTS_LOST while no ring holds the events of the next final step: another host
+ * has served that step, or the ring was lapped or damaged. Then read the feed from
+ * novara_get_event_step on, and continue with novara_set_event_step. The same applies to the
+ * reopened lane after NOVARA_DIRECTORY_REPLACED.
  */
 static inline enum novara_status novara_poll_event(struct novara_lane *lane,
                                                    struct novara_event *event) {
-  for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
-    char *ring = novara_internal_get_event_ring(lane, seat);
-    uint64_t *cursor = &lane->event_cursors[seat];
-    char *record = novara_internal_get_finality_record(lane, seat);
-    for (;;) {
-      bool has_entry = *cursor < novara_internal_load(ring, 0);
-      char *entry = ring + 128 + 32 * (*cursor % lane->event_capacity);
-      uint64_t header = novara_internal_load(entry, 0), terms = novara_internal_load(entry, 24);
-      *event = (struct novara_event){.firm = (uint16_t)header,
-                                     .kind = header >> 16 & 15,
-                                     .epoch = header >> 32,
-                                     .step = novara_internal_load(entry, 8),
-                                     .order_id = novara_internal_load(entry, 16),
-                                     .price = (int32_t)terms,
-                                     .quantity = (int32_t)(terms >> 32)};
-      if (novara_internal_load(record, 24) >> lane->index & 1 ||
-          novara_internal_load(ring, 0) - *cursor > lane->event_capacity / 8 * 7 ||
-          *cursor < novara_internal_load(ring, 8) || (has_entry && event->epoch == 0)) {
-        return NOVARA_EVENTS_LOST;
-      }
-      if (!has_entry) break;
-      ++*cursor;
-      if (event->kind >= NOVARA_MAKER_FILL && event->kind <= NOVARA_COMPLETE) return NOVARA_OK;
-    }
-  }
-  return NOVARA_NOT_READY;
+  enum novara_status status = novara_internal_read_event(lane, event);
+  return status == NOVARA_NOT_READY && novara_internal_is_directory_replaced(lane)
+             ? NOVARA_DIRECTORY_REPLACED
+             : status;
+}
+
+/*
+ * Returns the step of the next event, or 0 if it is not known yet. All events of earlier steps have
+ * been delivered, and some of that step may have been. If a delivered event is not final, a failover
+ * can move it back.
+ */
+static inline uint64_t novara_get_event_step(const struct novara_lane *lane) {
+  return lane->position.step;
+}
+
+/* Makes novara_poll_event continue with the first event from `step` on, once step - 1 is final. */
+static inline void novara_set_event_step(struct novara_lane *lane, uint64_t step) {
+  lane->position = (struct novara_internal_event_position){.step = step};
 }
 
 #endif

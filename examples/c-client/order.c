@@ -55,9 +55,12 @@ static struct novara_response send_request(struct novara_lane *lane,
 static void print_events(struct novara_lane *lane, const struct novara_response *response) {
   static const char *const KIND_NAMES[] = {"", "MAKER_FILL", "TAKER_FILL", "CANCEL", "COMPLETE"};
   struct novara_event event;
-  for (enum novara_status status; (status = novara_poll_event(lane, &event)) != NOVARA_NOT_READY;) {
-    check_retry(status);
-    if (event.epoch == response->epoch && event.step == response->step) {
+  /* Another host may have served the steps before and after the order's. */
+  novara_set_event_step(lane, response->step);
+  for (;;) {
+    enum novara_status status = novara_poll_event(lane, &event);
+    if (novara_get_event_step(lane) > response->step) return;
+    if (!check_retry(status)) {
       printf("%s id=%" PRIu64 " price=%" PRId32 " quantity=%" PRId32 "\n", KIND_NAMES[event.kind],
              event.order_id, event.price, event.quantity);
     }

@@ -139,7 +139,12 @@ public final class LaneClient implements OrderClient {
       channel = attachment.getChannel();
       dispatcher = new CallbackDispatcher(state, finality, memory.control(), channel, listener);
       sender =
-          new RequestSender(state, channel, session.getRegistration(), settings.ringCapacity());
+          new RequestSender(
+              state,
+              channel,
+              session.getRegistration(),
+              memory.eventFiles().getSessionRecord(lane),
+              settings.ringCapacity());
       if (attachment.needsRecovery() || state.replayStep != 0) {
         startRecovery(lane, nowNanos);
       }

@@ -5,6 +5,7 @@ import dev.novara.client.recovery.ClientState;
 import dev.novara.client.recovery.OpenQueue;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.RequestChannel;
+import dev.novara.protocol.lane.SessionRecord;
 import org.agrona.concurrent.NanoClock;
 
 /** Stages each request in the lane and in the state file, while both have space for its answer. */
@@ -12,6 +13,7 @@ final class RequestSender {
   private final ClientState state;
   private final RequestChannel channel;
   private final DisconnectRegistration registration;
+  private final SessionRecord record;
   private final int ringCapacity;
   private long nextSequence;
 
@@ -30,7 +32,9 @@ final class RequestSender {
       ClientState state,
       RequestChannel channel,
       DisconnectRegistration registration,
+      SessionRecord record,
       int laneRingCapacity) {
+    this.record = record;
     this.registration = registration;
     this.state = state;
     this.channel = channel;
@@ -54,9 +58,7 @@ final class RequestSender {
     long laneSequence =
         channel.stage(nowNanos, header, orderId, targetId, priceQuantity, request.slackNanos);
     if (laneSequence < 0) {
-      return laneSequence == RequestChannel.CLOSED_INTERVAL
-          ? OfferResult.CLOSED_INTERVAL
-          : OfferResult.RING_FULL;
+      return reportRefusal(laneSequence, nowNanos);
     }
     state.saveRequest(sequence, nowNanos, header, orderId, targetId, priceQuantity);
     nextSequence = sequence + 1;
@@ -76,11 +78,23 @@ final class RequestSender {
       return 0;
     }
     limitTimestamp(nowNanos);
-    int count = (int) Math.max(0, channel.stageBatch(nowNanos, words, maxCount));
+    int count = (int) channel.stageBatch(nowNanos, words, maxCount);
+    if (count < 0) {
+      reportRefusal(count, nowNanos);
+      return 0;
+    }
     state.saveRequests(nextSequence, nowNanos, words, count);
     nextSequence += count;
     isPublishDue |= count > 0;
     return count;
+  }
+
+  private OfferResult reportRefusal(long channelResult, long nowNanos) {
+    if (channelResult != RequestChannel.CLOSED_INTERVAL) {
+      return OfferResult.RING_FULL;
+    }
+    record.publishRefusal(nowNanos);
+    return OfferResult.CLOSED_INTERVAL;
   }
 
   private void limitTimestamp(long nowNanos) {

@@ -133,7 +133,7 @@ public final class SequencerNode {
       var exchange = new IngressExchange(ingress.shards(), records);
       queues.setIngress(exchange);
       controller.setIngress(exchange, () -> proposer.getSyncedReplicaCount() >= Limits.QUORUM_SIZE);
-      clientMonitor.setReachedLanes(exchange::getReachedLaneMask);
+      clientMonitor.setNetworkLanes(exchange.getLaneMask(), exchange::getReachedLaneMask);
       proposer.getReports().setNetworkLaneMask(exchange.getLaneMask());
       Consumer<PollReport> reportSink = controller::onPollReport;
       var relay =

@@ -80,7 +80,10 @@ public final class FinalityView {
   /** Reads the records until a seat has confirmed its own within the last {@code timeoutNanos}. */
   public void updateIsCurrent(long nowNanos, long timeoutNanos) {
     for (int seat = 0; seat < records.length && !wasSeatCurrent; seat++) {
-      boolean isSeatCurrent = isRecent(records[seat].getCurrentNanos(), nowNanos, timeoutNanos);
+      long currentNanos = records[seat].getCurrentNanos();
+      // The record of an earlier boot can have a time in the future.
+      boolean isSeatCurrent =
+          isRecent(currentNanos, nowNanos, timeoutNanos) && currentNanos - nowNanos <= timeoutNanos;
       readRecords();
       wasSeatCurrent = isSeatCurrent && acceptCurrentPosition();
     }

@@ -12,6 +12,7 @@ import dev.novara.protocol.Limits;
  * offset 16   the first step whose events the client has not consumed, or 0
  * offset 24   request id, which the client increases after it has named firms
  * offset 32   the request id whose registrations are final; the active sequencer writes it
+ * offset 40   any value that changes with each offer that a closed interval refuses
  * offset 128  two bits per firm: 0 not named, 1 cancel on disconnect, 2 end its registration,
  *             3 released
  * </pre>
@@ -25,6 +26,7 @@ public final class SessionRecord {
   private static final int EVENT_STEP_OFFSET = 16;
   private static final int REQUEST_ID_OFFSET = 24;
   private static final int CONFIRMED_ID_OFFSET = 32;
+  private static final int REFUSAL_OFFSET = 40;
   private static final int FIRMS_OFFSET = 128;
   private static final int FIRM_BITS = 2;
   private static final long FIRM_MASK = 3;
@@ -43,6 +45,15 @@ public final class SessionRecord {
 
   public long getHeartbeat() {
     return memory.getLongAcquire(address + HEARTBEAT_OFFSET);
+  }
+
+  public long getRefusalWord() {
+    return memory.getLongAcquire(address + REFUSAL_OFFSET);
+  }
+
+  /** Shows that the client sends although its tail cannot move, as on a host without a guard. */
+  public void publishRefusal(long nowNanos) {
+    memory.putLongRelease(address + REFUSAL_OFFSET, nowNanos);
   }
 
   public void publishHeartbeat(long heartbeat) {

@@ -31,13 +31,19 @@ public final class ClientMonitor {
       Arrays.fill(expiryNanos, nowNanos);
     }
 
-    boolean hasChanged(int lane, long nowNanos) {
+    /** Returns true if the word differs from that of the last call. */
+    boolean sampleWord(int lane, long nowNanos) {
       long word = words.applyAsLong(lane);
       // The words of a detached lane, and of a new file, are 0.
-      if (word != 0 && word != lastWords[lane]) {
+      boolean isNew = word != 0 && word != lastWords[lane];
+      if (isNew) {
         lastWords[lane] = word;
         expiryNanos[lane] = nowNanos + timeoutNanos;
       }
+      return isNew;
+    }
+
+    boolean hasChanged(int lane, long nowNanos) {
       return nowNanos - expiryNanos[lane] < 0;
     }
   }
@@ -47,6 +53,11 @@ public final class ClientMonitor {
   private final ChangeDetector tails;
   private final IntPredicate isRegistrationPending;
   private LongSupplier reachedLanes = () -> 0;
+  private long networkLaneMask;
+
+  /** The lanes whose last request came without a heartbeat, as those of the C library do. */
+  private long noHeartbeatLaneMask;
+
   private long clientLaneMask;
   private long senderLaneMask;
 
@@ -54,7 +65,7 @@ public final class ClientMonitor {
    * Reads the lanes through the given functions of the lane index.
    *
    * @param heartbeatWords a value that changes while the client runs
-   * @param tailWords a value that changes with each request
+   * @param tailWords a value that changes with each request, also with a refused one
    * @param isRegistrationPending whether the client waits for a step of cancel on disconnect
    */
   public ClientMonitor(
@@ -79,24 +90,40 @@ public final class ClientMonitor {
         sessions.length,
         settings.getSettleNanos(),
         lane -> sessions[lane].getHeartbeat(),
-        lane -> memory.getLongAcquire(laneAddresses[lane] + LaneLayout.getTailOffset(lane)),
+        lane ->
+            memory.getLongAcquire(laneAddresses[lane] + LaneLayout.getTailOffset(lane))
+                + sessions[lane].getRefusalWord(),
         lane -> sessions[lane].isRequestPending(),
         nowNanos);
   }
 
-  /** Counts the network lanes of {@code laneMaskSupplier} as having a client that never sends. */
-  public void setReachedLanes(LongSupplier laneMaskSupplier) {
-    reachedLanes = laneMaskSupplier;
+  /**
+   * Counts no lane of {@code laneMask} as a sender, and those of {@code reachedMaskSupplier} as
+   * having a client.
+   */
+  public void setNetworkLanes(long laneMask, LongSupplier reachedMaskSupplier) {
+    networkLaneMask = laneMask;
+    reachedLanes = reachedMaskSupplier;
   }
 
   void sampleLanes(long nowNanos) {
     clientLaneMask = reachedLanes.getAsLong();
     senderLaneMask = 0;
     for (int lane = 0; lane < laneCount; lane++) {
+      long laneBit = 1L << lane;
+      // In this order, because a client's first heartbeat precedes its first request.
+      boolean hasNewRequest = tails.sampleWord(lane, nowNanos);
+      heartbeats.sampleWord(lane, nowNanos);
+      boolean hasHeartbeat = heartbeats.hasChanged(lane, nowNanos);
+      if (hasHeartbeat) {
+        noHeartbeatLaneMask &= ~laneBit;
+      } else if (hasNewRequest) {
+        noHeartbeatLaneMask |= laneBit & ~networkLaneMask;
+      }
       boolean hasSent = tails.hasChanged(lane, nowNanos);
-      if (heartbeats.hasChanged(lane, nowNanos)) {
-        clientLaneMask |= 1L << lane;
-        senderLaneMask |= hasSent || isRegistrationPending.test(lane) ? 1L << lane : 0;
+      if (hasHeartbeat || (hasSent && (noHeartbeatLaneMask & laneBit) != 0)) {
+        clientLaneMask |= laneBit;
+        senderLaneMask |= hasSent || isRegistrationPending.test(lane) ? laneBit : 0;
       }
     }
   }

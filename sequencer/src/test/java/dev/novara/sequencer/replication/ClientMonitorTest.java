@@ -21,7 +21,7 @@ final class ClientMonitorTest {
           nowNanos);
 
   @Test
-  void onlyAChangingHeartbeatIsAClient() {
+  void aChangingHeartbeatIsAClient() {
     assertMasksAfter(0, 0, 0);
     heartbeats[1]++;
     assertMasksAfter(0, 0b010, 0);
@@ -38,6 +38,31 @@ final class ClientMonitorTest {
     }
     heartbeats[2]++;
     assertMasksAfter(SETTLE_NANOS, 0b100, 0);
+  }
+
+  @Test
+  void aRequestWithoutAHeartbeatMakesASenderForFourSettleTimes() {
+    tails[1]++;
+    for (int sampleCount = 0; sampleCount < 4; sampleCount++) {
+      assertMasksAfter(SETTLE_NANOS, 0b010, 0b010);
+    }
+    assertMasksAfter(SETTLE_NANOS, 0, 0);
+  }
+
+  @Test
+  void aSenderWithAHeartbeatEndsWithThatHeartbeat() {
+    heartbeats[1]++;
+    tails[1]++;
+    assertMasksAfter(0, 0b010, 0b010);
+    assertMasksAfter(SETTLE_NANOS, 0, 0);
+  }
+
+  @Test
+  void theRequestsOfANetworkLaneMakeNoSender() {
+    monitor.setNetworkLanes(0b110, () -> 0b010);
+    tails[1]++;
+    tails[2]++;
+    assertMasksAfter(0, 0b010, 0);
   }
 
   @Test
