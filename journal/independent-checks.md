@@ -210,8 +210,6 @@ Not run on this commit: the five largest Spin searches, the audit's damaged lane
 
 ## Gaps that a review of the checks found
 
-Models that had written none of these changes read them. These gaps remain:
+Models that had written none of these changes read them. Two gaps in the checks of a resume are [closed](bugs/audit-rejects-revocation-of-undelivered-event.md). These remain:
 
-- The audit accepts revocations of events that an interrupted poll did not deliver, which the client must report. It accepts too many: also for remote clients, after a completed recovery, and with any higher sequence number. A revocation of a logged step still fails.
-- `LaneChecker.check` does not report inherited requests that no restart resolved.
 - The tests that change members have an election timeout of 10 s instead of 1 s, so they no longer notice a stall of 1-10 s. `MemberCommandTest` waits for a healthy cluster before each kill, and so no longer kills during a reconnection.
