@@ -10,20 +10,26 @@ import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.consensus.messages.MessageReader;
 import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.UnsupportedVersionException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.archive.ArchiveFailureException;
 import dev.novara.replica.storage.archive.ArchiveReader;
+import dev.novara.replica.storage.archive.UnfetchedBlocks;
+import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.disk.DiskFullException;
 import dev.novara.replica.storage.log.LogPrefix;
 import dev.novara.replica.storage.log.LogPrepender;
 import dev.novara.replica.storage.log.Segment;
 import dev.novara.replica.storage.snapshot.SnapshotWriter;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.IdleStrategy;
@@ -31,16 +37,20 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the blocks that a replica has skipped by starting at a peer's snapshot. It has a network
- * of its own and writes on its own thread, so it delays no vote.
+ * Fetches the blocks that a replica has skipped by starting at a peer's snapshot: into its log, or
+ * into its archive if they were pruned. It has a network of its own and writes on its own thread,
+ * so it delays no vote.
  */
 final class BackfillAgent implements Agent, AutoCloseable {
-  private static final int BYTES_PER_SECOND = 48 << 20;
+  static final int BYTES_PER_SECOND = 48 << 20;
   private static final long ACTIVE_SLEEP_NANOS = 1_000_000;
   private static final long IDLE_SLEEP_NANOS = 100_000_000;
 
   /** Each attempt can fill the disk again, which stops the votes for a moment. */
   private static final int DISK_FULL_DELAY_TIMEOUTS = 20;
+
+  private static final int MAX_RETRY_FACTOR = 1 << 7;
+  private static final int MAX_TIMEOUT_FACTOR = 1 << 12;
 
   private final ConsensusSettings settings;
   private final int replicaIndex;
@@ -49,7 +59,14 @@ final class BackfillAgent implements Agent, AutoCloseable {
   private final NanoClock clock;
   private final EventLog eventLog;
   private @Nullable Attempt attempt;
+  private @Nullable ArchiveBackfill archivePass;
+
+  /** The log's first segment, if {@code archivePass} searches for blocks that no peer's log has. */
+  private @Nullable Segment missingHead;
+
   private long retryNanos;
+  private int retryFactor = 1;
+  private int timeoutFactor = 1;
 
   BackfillAgent(
       ConsensusSettings settings,
@@ -79,7 +96,8 @@ final class BackfillAgent implements Agent, AutoCloseable {
 
       @Override
       public void idle() {
-        LockSupport.parkNanos(attempt == null ? IDLE_SLEEP_NANOS : ACTIVE_SLEEP_NANOS);
+        LockSupport.parkNanos(
+            attempt == null && archivePass == null ? IDLE_SLEEP_NANOS : ACTIVE_SLEEP_NANOS);
       }
 
       @Override
@@ -92,21 +110,107 @@ final class BackfillAgent implements Agent, AutoCloseable {
   @Override
   public int doWork() {
     // The catch-up at the end of the log comes first.
-    Segment head = directory.getMetadata().isEmpty() ? null : directory.findBackfillHead();
+    boolean isEmpty = directory.getMetadata().isEmpty();
+    Segment head = isEmpty ? null : directory.findBackfillHead();
     try {
-      if (attempt != null && !attempt.head.equals(head)) {
+      if ((attempt != null && !attempt.head.equals(head))
+          || (archivePass != null && (isEmpty || !Objects.equals(missingHead, head)))) {
         close();
       }
-      if (attempt == null && head != null && clock.nanoTime() - retryNanos >= 0) {
-        eventLog.log("fetching the skipped blocks up to %d", head.base().blockIndex());
-        attempt = new Attempt(head);
+      if (attempt == null
+          && archivePass == null
+          && !isEmpty
+          && clock.nanoTime() - retryNanos >= 0) {
+        beginFetch(head);
+      }
+      if (archivePass != null) {
+        return continueArchivePass(archivePass);
       }
       return attempt == null ? 0 : attempt.doWork();
     } catch (DiskFullException exception) {
-      eventLog.log("postponed the skipped blocks: %s", exception.getMessage());
-      retryNanos = clock.nanoTime() + DISK_FULL_DELAY_TIMEOUTS * settings.getProgressTimeoutNanos();
-      close();
-      return 0;
+      return postponeFetch(exception);
+    } catch (DiskFailureException | ArchiveFailureException exception) {
+      if (archivePass == null) {
+        throw exception;
+      }
+      // The replica votes without its archive.
+      return postponeFetch(exception);
+    }
+  }
+
+  private int postponeFetch(NovaraException cause) {
+    eventLog.log("postponed the skipped blocks: %s", cause.getMessage());
+    retryNanos = clock.nanoTime() + DISK_FULL_DELAY_TIMEOUTS * settings.getProgressTimeoutNanos();
+    close();
+    return 0;
+  }
+
+  private void beginFetch(@Nullable Segment head) {
+    if (head != null) {
+      eventLog.log("fetching the skipped blocks up to %d", head.base().blockIndex());
+      attempt = new Attempt(head);
+      return;
+    }
+    UnfetchedBlocks.Range range =
+        directory.getUnfetchedBlocks().findRangeBefore(directory.getLog().getFirstBlockIndex());
+    if (range != null) {
+      beginArchivePass(range, null);
+    }
+  }
+
+  private void beginArchivePass(UnfetchedBlocks.Range range, @Nullable Segment head) {
+    eventLog.log(
+        "copying the blocks %d to %d from the peers' archives",
+        range.firstIndex(), range.lastIndex());
+    missingHead = head;
+    archivePass =
+        new ArchiveBackfill(
+            settings,
+            replicaIndex,
+            directory.getArchive(),
+            networkFactory.get(),
+            clock,
+            range,
+            timeoutFactor * settings.getConnectionTimeoutNanos());
+  }
+
+  private int continueArchivePass(ArchiveBackfill pass) {
+    int workCount = pass.doWork();
+    UnfetchedBlocks.Range range = pass.getRange();
+    if (missingHead == null) {
+      directory.getUnfetchedBlocks().removeBlocks(range.firstIndex(), pass.getSettledBlockIndex());
+    }
+    if (!pass.hasEnded()) {
+      return workCount;
+    }
+    if (missingHead != null && pass.hasGap()) {
+      eventLog.log(
+          "no replica has all steps up to %d, and none has pruned them: put their files into a replica's archive, or give them up with 'novara replica --accept-lost-steps=%d'",
+          missingHead.base().lastStep(), missingHead.base().lastStep());
+      scheduleRetry(pass);
+    } else if (pass.getSettledBlockIndex() < range.lastIndex()) {
+      eventLog.log(
+          "block %d can be in the archive of a peer that did not answer",
+          pass.getSettledBlockIndex() + 1);
+      scheduleRetry(pass);
+    } else {
+      eventLog.log("the archive has all that the peers have up to block %d", range.lastIndex());
+      if (missingHead != null) {
+        directory.endBackfill(missingHead);
+      }
+      retryFactor = 1;
+      timeoutFactor = 1;
+    }
+    close();
+    return 1;
+  }
+
+  /** A pass can read much of the archive, and a peer's first listing of a large one is slow. */
+  private void scheduleRetry(ArchiveBackfill pass) {
+    retryNanos = clock.nanoTime() + retryFactor * settings.getProgressTimeoutNanos();
+    retryFactor = Math.min(2 * retryFactor, MAX_RETRY_FACTOR);
+    if (pass.hasTimedOut()) {
+      timeoutFactor = Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR);
     }
   }
 
@@ -124,6 +228,9 @@ final class BackfillAgent implements Agent, AutoCloseable {
       closed.network.close();
       closed.prepender.close();
     }
+    ArchiveBackfill closedPass = archivePass;
+    archivePass = null;
+    CloseHelper.close(closedPass);
   }
 
   private final class Attempt implements CatchUpTarget, Network.Handler {
@@ -150,6 +257,14 @@ final class BackfillAgent implements Agent, AutoCloseable {
     int doWork() {
       int workCount = network.poll(this, 0);
       catchUp.doWork(clock.nanoTime());
+      if (catchUp.isNextBlockMissing()) {
+        close();
+        beginArchivePass(
+            new UnfetchedBlocks.Range(
+                directory.getMetadata().getBounds().firstBlockIndex(), head.base().blockIndex()),
+            head);
+        return 1;
+      }
       if (!prepender.canLink()) {
         return workCount;
       }

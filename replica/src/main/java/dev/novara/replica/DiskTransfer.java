@@ -33,8 +33,8 @@ final class DiskTransfer implements AutoCloseable {
    * Opens no file yet.
    *
    * @param isForReplica whether the requester stores the log. It then gets the oldest snapshot that
-   *     serves, because it never fetches blocks that were pruned, unless it prefers a snapshot for
-   *     an empty log.
+   *     serves, because its log never gets blocks that were pruned, unless it prefers a snapshot
+   *     for an empty log.
    */
   DiskTransfer(ReplicaDirectory directory, int batchBytes, boolean isForReplica) {
     this.isForReplica = isForReplica;
@@ -90,7 +90,7 @@ final class DiskTransfer implements AutoCloseable {
     }
     if (prefixPosition < prefix.capacity()) {
       int byteCount = Math.min(batchBytes, prefix.capacity() - prefixPosition);
-      response.beginSnapshotChunk(requestId, false, isLogComplete);
+      response.beginSnapshotChunk(requestId, false, isLogComplete, getFinalBlockIndex());
       response.addBytes(prefix, prefixPosition, byteCount);
       prefixPosition += byteCount;
       return;
@@ -111,7 +111,7 @@ final class DiskTransfer implements AutoCloseable {
       return;
     }
     boolean isLast = snapshot.isAtEnd();
-    response.beginSnapshotChunk(requestId, isLast, isLogComplete);
+    response.beginSnapshotChunk(requestId, isLast, isLogComplete, getFinalBlockIndex());
     response.addBytes(chunk, 0, byteCount);
     if (isLast) {
       closeSnapshot();
@@ -145,6 +145,11 @@ final class DiskTransfer implements AutoCloseable {
       return response.getDataBytes() > 0;
     }
     return true;
+  }
+
+  private long getFinalBlockIndex() {
+    return Math.min(
+        directory.getLog().getFinalBlockIndex(), directory.getLog().getFlushedBlockIndex());
   }
 
   private void closeSnapshot() {

@@ -245,7 +245,7 @@ final class DiskVoterStorage implements VoterStorage {
 
   @Override
   public long getSkippedBlockIndex() {
-    return directory.getSkippedBlockIndex();
+    return directory.getBackfillBlockIndex();
   }
 
   private void beginRewrite(FlushAgent.Task task) {

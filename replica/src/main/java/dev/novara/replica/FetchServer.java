@@ -51,6 +51,7 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   private final MessageWriter writer = new MessageWriter();
   private final List<Client> clients = new ArrayList<>();
   private @Nullable SnapshotRefresher refresher;
+  private @Nullable ArchiveServer archiveServer;
 
   FetchServer(
       ReplicaDirectory directory,
@@ -68,6 +69,16 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   /** Call it before the network thread runs. */
   void setRefresher(SnapshotRefresher refresher) {
     this.refresher = refresher;
+  }
+
+  /** Call it before the network thread runs. */
+  void setArchiveServer(ArchiveServer archiveServer) {
+    this.archiveServer = archiveServer;
+  }
+
+  @Override
+  public @Nullable ArchiveServer getArchiveHandler() {
+    return archiveServer;
   }
 
   @Override
@@ -88,6 +99,9 @@ final class FetchServer implements FetchHandler, AutoCloseable {
 
   @Override
   public void onClosed(Connection connection) {
+    if (archiveServer != null) {
+      archiveServer.onClosed(connection);
+    }
     Client client = findClient(connection);
     if (client != null) {
       clients.remove(client);
@@ -97,6 +111,9 @@ final class FetchServer implements FetchHandler, AutoCloseable {
 
   /** Sends the finished reads, and starts each waiting request that can be answered. */
   void doWork(long finalBlockIndex) {
+    if (archiveServer != null) {
+      archiveServer.doWork();
+    }
     for (int index = 0; index < clients.size(); index++) {
       Client client = clients.get(index);
       if (client.isReadComplete) {

@@ -9,10 +9,12 @@ import org.agrona.concurrent.Agent;
 /** Runs disk reads for other processes in order, so that they delay no vote. */
 final class ReadAgent implements Agent {
   private final Queue<BooleanSupplier> reads = new ConcurrentLinkedQueue<>();
+  private final String roleName;
   private final WakeUpSignal signal;
   private final Runnable progressListener;
 
-  ReadAgent(WakeUpSignal signal, Runnable progressListener) {
+  ReadAgent(String roleName, WakeUpSignal signal, Runnable progressListener) {
+    this.roleName = roleName;
     this.signal = signal;
     this.progressListener = progressListener;
   }
@@ -36,6 +38,6 @@ final class ReadAgent implements Agent {
 
   @Override
   public String roleName() {
-    return "read";
+    return roleName;
   }
 }

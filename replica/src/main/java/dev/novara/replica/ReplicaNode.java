@@ -26,12 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The voting part of a replica: its agents, wired to a directory and a network. */
 public final class ReplicaNode implements AutoCloseable {
+  private static final long ARCHIVE_IDLE_NANOS = 1_000_000_000;
+
   private final ConsensusSettings settings;
   private final long idleNanos;
   private final WakeUpSignal flushSignal;
   private final WakeUpSignal readSignal;
   private final FlushAgent flushAgent;
   private final ReadAgent readAgent;
+  private final WakeUpSignal archiveSignal = new WakeUpSignal(ARCHIVE_IDLE_NANOS);
+  private final ReadAgent archiveReadAgent;
   private final FetchServer fetchServer;
   private final Voter voter;
   private final VoterAgent voterAgent;
@@ -65,7 +69,8 @@ public final class ReplicaNode implements AutoCloseable {
     readSignal = new WakeUpSignal(idleNanos);
     maintenanceAgent = directory.getMaintenanceAgent();
     flushAgent = new FlushAgent(settings, directory, clock, network::wakeUp, counters, eventLog);
-    readAgent = new ReadAgent(readSignal, network::wakeUp);
+    readAgent = new ReadAgent("read", readSignal, network::wakeUp);
+    archiveReadAgent = new ReadAgent("archive-read", archiveSignal, network::wakeUp);
     var rewriteLock = new LogRewriteLock();
     backfillFactory =
         networks -> new BackfillAgent(settings, replicaIndex, directory, networks, clock, eventLog);
@@ -74,6 +79,8 @@ public final class ReplicaNode implements AutoCloseable {
     fetchServer =
         new FetchServer(
             directory, storage.getTail(), settings.getBatchBytes(), readAgent, rewriteLock);
+    fetchServer.setArchiveServer(
+        new ArchiveServer(directory, settings.getBatchBytes(), archiveReadAgent));
     var endpoint =
         new VoterEndpoint(
             settings,
@@ -98,6 +105,11 @@ public final class ReplicaNode implements AutoCloseable {
   /** Returns the voter, flush, read and maintenance agents, for a caller that runs them itself. */
   public List<Agent> getAgents() {
     return List.of(voterAgent, flushAgent, readAgent, maintenanceAgent);
+  }
+
+  /** Returns the agent that reads archived files for peers, for such a caller. */
+  public Agent getArchiveReadAgent() {
+    return archiveReadAgent;
   }
 
   /** Lets sequencers that start get a fresh snapshot. Call it before the agents run. */
@@ -137,6 +149,7 @@ public final class ReplicaNode implements AutoCloseable {
       threads.startWithShortSlice(flushAgent, flushSignal);
     }
     threads.start(readAgent, readSignal, CpuAffinity.UNPINNED);
+    threads.start(archiveReadAgent, archiveSignal, CpuAffinity.UNPINNED);
     Agent cleanupAgent = directory.detachCleanupAgent();
     threads.start(cleanupAgent, new SleepingIdleStrategy(idleNanos), CpuAffinity.UNPINNED);
     threads.start(maintenanceAgent, new SleepingIdleStrategy(idleNanos), CpuAffinity.UNPINNED);

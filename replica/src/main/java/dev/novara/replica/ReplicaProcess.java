@@ -54,21 +54,27 @@ public final class ReplicaProcess implements AutoCloseable {
 
   private ReplicaProcess() {}
 
-  /** Recovers the directory of replica {@code index}, and starts to serve. */
+  /**
+   * Recovers the directory of replica {@code index}, and starts to serve.
+   *
+   * @param lastLostStep the last of the skipped steps that the operator gives up, or 0
+   */
   public static ReplicaProcess start(
       ClusterConfig config,
       int index,
+      long lastLostStep,
       UnaryOperator<Network> networkDecorator,
       UnaryOperator<Disk> diskDecorator) {
     var process = new ReplicaProcess();
     process.resources.closeOnFailure(
-        () -> process.open(config, index, networkDecorator, diskDecorator));
+        () -> process.open(config, index, lastLostStep, networkDecorator, diskDecorator));
     return process;
   }
 
   private void open(
       ClusterConfig config,
       int index,
+      long lastLostStep,
       UnaryOperator<Network> networkDecorator,
       UnaryOperator<Disk> diskDecorator) {
     NanoClock clock = SystemNanoClock.INSTANCE;
@@ -86,6 +92,9 @@ public final class ReplicaProcess implements AutoCloseable {
     StorageSettings settings = selectStorageSettings(config.replicas().get(index));
     ReplicaDirectory directory =
         resources.add(ReplicaDirectory.open(disk, identity, settings, clock));
+    if (lastLostStep != 0) {
+      directory.acceptLostSteps(lastLostStep);
+    }
     fileSystemDisk.createSpareArchive();
     if (config.idleMode() == IdleMode.SPIN) {
       directory.enableZeroedFiles(path.toFile()::getUsableSpace, BURST_STEP_COUNT);

@@ -27,7 +27,7 @@ final class FetchServerTest implements SnapshotSource, Network.Connection {
   private final BlockChain chain = new BlockChain(1);
   private final ReplicaDirectory directory =
       BlockChain.openDirectory(BlockChain.createFormattedDisk(1));
-  private final ReadAgent readAgent = new ReadAgent(new WakeUpSignal(1), () -> {});
+  private final ReadAgent readAgent = new ReadAgent("read", new WakeUpSignal(1), () -> {});
   private final LogTail tail = new LogTail(1 << 20);
   private final FetchServer server =
       new FetchServer(directory, tail, 4096, readAgent, new LogRewriteLock());

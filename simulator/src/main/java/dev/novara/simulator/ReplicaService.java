@@ -198,7 +198,9 @@ final class ReplicaService extends Service {
     for (Agent agent : node.getAgents()) {
       // A thread of its own would change the schedule of each seed, also without a backfill.
       boolean isMaintenance = agent.equals(directory.getMaintenanceAgent());
-      startAgent(process, isMaintenance ? new CompositeAgent(agent, backfill) : agent);
+      startAgent(
+          process,
+          isMaintenance ? new CompositeAgent(agent, backfill, node.getArchiveReadAgent()) : agent);
     }
     // No simulated client sends PRUNE or requests a certificate.
     feed.getAgents().stream()
@@ -237,6 +239,16 @@ final class ReplicaService extends Service {
    */
   boolean isBackfilling() {
     return instance != null && instance.directory.getSkippedBlockIndex() > 0;
+  }
+
+  /** Returns whether the running replica has yet to fetch blocks into its log or its archive. */
+  boolean isFetchingOldBlocks() {
+    return instance != null && instance.directory.getBackfillBlockIndex() > 0;
+  }
+
+  /** Returns the directory of the running process. */
+  ReplicaDirectory getDirectory() {
+    return requireNonNull(instance).directory;
   }
 
   boolean hasDiskOfEarlierRestore() {
@@ -345,6 +357,7 @@ final class ReplicaService extends Service {
     return instance != null
         && hasState(ReplicaState.SYNCED)
         && !hasKnownDamage()
+        && !isFetchingOldBlocks()
         && getLog().getFlushedPosition().lastStep() == lastStep
         && getLog().getFinalBlockIndex() == finalLog.getLastBlockIndex()
         && instance.feed.getApplier().getAppliedStep() == lastStep;

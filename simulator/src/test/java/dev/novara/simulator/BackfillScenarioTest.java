@@ -101,7 +101,7 @@ class BackfillScenarioTest {
   }
 
   /** Makes replica 2 install the snapshot of replica 0, whose backfill is paused. */
-  private static void catchUpFromBackfillingPeer(Scenario scenario, boolean isWiped) {
+  static void catchUpFromBackfillingPeer(Scenario scenario, boolean isWiped) {
     Cluster cluster = scenario.cluster;
     ReplicaService replica = scenario.getReplica(2);
     cluster.replicas.forEach(other -> other.setBackfillPaused(true));
@@ -216,7 +216,7 @@ class BackfillScenarioTest {
         .anyMatch(name -> (int) Long.parseLong(name.substring(0, name.indexOf('.'))) == -1);
   }
 
-  private static Scenario createLongLog(long seed) {
+  static Scenario createLongLog(long seed) {
     var scenario = new Scenario(seed, Scenario.ONE_HOST, SNAPSHOT_INTERVAL_STEPS);
     while (scenario.cluster.finalLog.getLastStep() < 5 * SNAPSHOT_INTERVAL_STEPS) {
       scenario.runMillis(10);
@@ -224,7 +224,7 @@ class BackfillScenarioTest {
     return scenario;
   }
 
-  private static void wipeUntilSynced(Scenario scenario, ReplicaService replica) {
+  static void wipeUntilSynced(Scenario scenario, ReplicaService replica) {
     replica.wipeDisk();
     assertThat(
             scenario

@@ -37,7 +37,7 @@ enum PlantedBug {
       // The log counts as not durable while any write is pending, that of the promise included.
       replaceCall("isPromiseDurable", code -> code.pop().iconst_1())
           .andThen(replaceCall("isLogDurable", code -> code.pop().iconst_1()))),
-  SKIP_BLOCKS_WITHOUT_QUORUM("consensus.catchup.PeerCatchUp", "hasEnoughOffers", replaceResult(1)),
+  SKIP_BLOCKS_WITHOUT_QUORUM("consensus.catchup.PeerCatchUp", "canSkipBlocks", replaceResult(1)),
   INCOMPLETE_PEER_OFFERS_SNAPSHOT(
       "replica.storage.ReplicaDirectory", "isLogComplete", replaceResult(1)),
   ZEROED_FILE_RENAMED_WITHOUT_SYNC(

@@ -8,7 +8,9 @@ public interface CatchUpTarget {
   enum Goal {
     /** The blocks after the log, or else the oldest snapshot that a peer's log continues. */
     NEXT_BLOCKS,
-    /** The newest snapshot, for an empty log. A quorum of peers must have a complete log. */
+    /**
+     * The newest snapshot, for an empty log. A quorum of peers must have every block through it.
+     */
     NEWEST_SNAPSHOT,
     /** The blocks that a snapshot has skipped, as far as the peers have not pruned them. */
     SKIPPED_BLOCKS

@@ -1,6 +1,7 @@
 package dev.novara.consensus.catchup;
 
 import dev.novara.protocol.net.Network.Connection;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a replica's fetch requests. A new request replaces the open one of its connection. */
 public interface FetchHandler {
@@ -20,6 +21,11 @@ public interface FetchHandler {
 
   /** Requests the next chunk of the snapshot that answers {@code requestId}. */
   void onSnapshotRequest(Connection connection, long requestId);
+
+  /** Returns null if the replica has no archive. */
+  default @Nullable ArchiveHandler getArchiveHandler() {
+    return null;
+  }
 
   void onClosed(Connection connection);
 }

@@ -23,9 +23,10 @@ public final class LogFetcher {
 
     /**
      * Returns whether to download a snapshot through {@code blockIndex} in place of blocks. Without
-     * {@code isLogComplete}, its sender lacks blocks that it has not pruned.
+     * {@code isLogComplete}, its sender lacks blocks that it has not pruned. The sender's log
+     * reaches at least {@code finalBlockIndex}.
      */
-    boolean onSnapshotOffered(long blockIndex, boolean isLogComplete);
+    boolean onSnapshotOffered(long blockIndex, boolean isLogComplete, long finalBlockIndex);
 
     /** Returns false if the snapshot is unusable. */
     boolean onFetchedSnapshot(BookSnapshot snapshot);
@@ -134,7 +135,8 @@ public final class LogFetcher {
     if (!isReceivingSnapshot()
         && !listener.onSnapshotOffered(
             BookSnapshot.decodeBlockIndex(chunk),
-            snapshotChunk.logCompleteRaw() == Flag.TRUE.value())) {
+            snapshotChunk.logCompleteRaw() == Flag.TRUE.value(),
+            snapshotChunk.finalBlockIndex())) {
       cancel();
       listener.onFetchEnded(0, nowNanos);
       return;

@@ -357,7 +357,7 @@ public final class LogFollower implements LogFetcher.Listener {
   }
 
   @Override
-  public boolean onSnapshotOffered(long blockIndex, boolean isLogComplete) {
+  public boolean onSnapshotOffered(long blockIndex, boolean isLogComplete, long finalBlockIndex) {
     return true;
   }
 

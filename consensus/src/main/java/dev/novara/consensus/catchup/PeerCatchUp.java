@@ -12,6 +12,7 @@ import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ public final class PeerCatchUp implements LogFetcher.Listener {
 
   /** By peer, whether it had every block that it has not pruned when it made its last offer. */
   private final boolean[] hasCompleteLog = new boolean[Limits.REPLICA_COUNT];
+
+  /** By peer, the last block that its log was known to reach when it made its last offer. */
+  private final long[] finalBlockIndexes = new long[Limits.REPLICA_COUNT];
 
   /** By peer, the transfers of a snapshot that began since the last usable response. */
   private final int[] transferCounts = new int[Limits.REPLICA_COUNT];
@@ -93,6 +97,11 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   /** Returns whether a request waits only for its time. */
   public boolean isPacing() {
     return target.getBytesPerSecond() > 0 && fetcher.getSource() == null;
+  }
+
+  /** Returns whether each peer lacks the next block, and none has recorded it as pruned. */
+  public boolean isNextBlockMissing() {
+    return countOffers(false) == Limits.REPLICA_COUNT - 1 && countOffers(true) == 0;
   }
 
   public void onConnected(Connection opened) {
@@ -171,6 +180,9 @@ public final class PeerCatchUp implements LogFetcher.Listener {
       // This peer's earlier offer was cleared when the connection opened.
       int offerCount = countOffers(true) + (isOfferRepeated && hasCompleteLog[peerIndex] ? 1 : 0);
       isSearchAbandoned |= nowNanos - startNanos > timeoutNanos && offerCount < Limits.QUORUM_SIZE;
+      // Each offer can be newer than the other logs' recorded ends, if snapshots are very frequent.
+      isSearchAbandoned |=
+          nowNanos - startNanos > 2 * timeoutNanos && Arrays.stream(transferCounts).sum() == 0;
       nextGoal = isSearchAbandoned ? Goal.NEXT_BLOCKS : nextGoal;
     }
     if (nextGoal != goal) {
@@ -189,11 +201,12 @@ public final class PeerCatchUp implements LogFetcher.Listener {
    * the oldest offer is taken. A search for the newest one also asks every peer.
    */
   @Override
-  public boolean onSnapshotOffered(long blockIndex, boolean isLogComplete) {
+  public boolean onSnapshotOffered(long blockIndex, boolean isLogComplete, long finalBlockIndex) {
     hasCompleteLog[peerIndex] = isLogComplete;
+    finalBlockIndexes[peerIndex] = Math.max(blockIndex, finalBlockIndex);
     offeredBlockIndexes[peerIndex] = blockIndex;
     if (!isOfferRepeated
-        || !hasEnoughOffers()
+        || !canSkipBlocks(blockIndex)
         || isRefreshAwaited()
         || hasBetterOffer(blockIndex)) {
       return false;
@@ -203,13 +216,22 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   }
 
   /**
-   * A replica chooses to skip blocks only while a quorum of others has them. It gives skipped
-   * blocks up only if a quorum has pruned them, or no peer has them.
+   * A replica chooses to skip blocks only while a quorum of others has all of them. It gives
+   * skipped blocks up only if a quorum has pruned them, or one peer has and no other has them.
    */
-  private boolean hasEnoughOffers() {
-    return goal == Goal.NEXT_BLOCKS
-        || countOffers(true) >= Limits.QUORUM_SIZE
-        || (goal == Goal.SKIPPED_BLOCKS && countOffers(false) == Limits.REPLICA_COUNT - 1);
+  private boolean canSkipBlocks(long lastBlockIndex) {
+    return switch (goal) {
+      case NEXT_BLOCKS -> true;
+      case NEWEST_SNAPSHOT ->
+          IntStream.range(0, Limits.REPLICA_COUNT)
+                  .filter(index -> offeredBlockIndexes[index] > 0 && hasCompleteLog[index])
+                  .filter(index -> finalBlockIndexes[index] >= lastBlockIndex)
+                  .count()
+              >= Limits.QUORUM_SIZE;
+      case SKIPPED_BLOCKS ->
+          countOffers(true) >= Limits.QUORUM_SIZE
+              || (countOffers(true) > 0 && countOffers(false) == Limits.REPLICA_COUNT - 1);
+    };
   }
 
   /** The first requests make the peers replace their snapshots, if those are old. */
@@ -236,6 +258,7 @@ public final class PeerCatchUp implements LogFetcher.Listener {
           goal == Goal.NEWEST_SNAPSHOT ? offeredIndex > blockIndex : offeredIndex < blockIndex;
       if (offeredIndex > 0
           && (isPeerFailing || isPreferred)
+          && canSkipBlocks(offeredIndex)
           && transferCounts[index] < MAX_TRANSFER_COUNT) {
         return true;
       }

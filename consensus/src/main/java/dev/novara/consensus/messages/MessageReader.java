@@ -14,6 +14,7 @@ import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -87,6 +88,12 @@ public final class MessageReader {
 
   List<EpochHistory.Entry> readHistoryEntries() {
     return EpochHistory.decodeEntries(frame, position, getRemainingDataBytes());
+  }
+
+  public List<Long> readLongs() {
+    return IntStream.range(0, getRemainingDataBytes() / Long.BYTES)
+        .mapToObj(index -> frame.getLong(position + index * Long.BYTES, LITTLE_ENDIAN))
+        .toList();
   }
 
   public byte[] readBytes() {

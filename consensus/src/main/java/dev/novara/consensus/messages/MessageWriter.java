@@ -5,6 +5,8 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.codec.AppendEncoder;
+import dev.novara.consensus.codec.ArchiveOfferEncoder;
+import dev.novara.consensus.codec.ArchiveRequestEncoder;
 import dev.novara.consensus.codec.ConfirmRequestEncoder;
 import dev.novara.consensus.codec.ConfirmResponseEncoder;
 import dev.novara.consensus.codec.ControlRequestEncoder;
@@ -14,6 +16,8 @@ import dev.novara.consensus.codec.ElectionResponseEncoder;
 import dev.novara.consensus.codec.ExitReportEncoder;
 import dev.novara.consensus.codec.FetchRequestEncoder;
 import dev.novara.consensus.codec.FetchResponseEncoder;
+import dev.novara.consensus.codec.FileChunkEncoder;
+import dev.novara.consensus.codec.FileRequestEncoder;
 import dev.novara.consensus.codec.Flag;
 import dev.novara.consensus.codec.HandoverRequestEncoder;
 import dev.novara.consensus.codec.HeartbeatEncoder;
@@ -66,6 +70,10 @@ public final class MessageWriter {
   private final FetchResponseEncoder fetchResponse = new FetchResponseEncoder();
   private final SnapshotRequestEncoder snapshotRequest = new SnapshotRequestEncoder();
   private final SnapshotChunkEncoder snapshotChunk = new SnapshotChunkEncoder();
+  private final ArchiveRequestEncoder archiveRequest = new ArchiveRequestEncoder();
+  private final ArchiveOfferEncoder archiveOffer = new ArchiveOfferEncoder();
+  private final FileRequestEncoder fileRequest = new FileRequestEncoder();
+  private final FileChunkEncoder fileChunk = new FileChunkEncoder();
   private final HandoverRequestEncoder handoverRequest = new HandoverRequestEncoder();
   private final ReportEncoder report = new ReportEncoder();
   private final PollReportEncoder pollReport = new PollReportEncoder();
@@ -188,11 +196,36 @@ public final class MessageWriter {
   /**
    * Begins a message whose data is the bytes that are added next. See {@link BookSnapshot#decode}.
    */
-  public void beginSnapshotChunk(long requestId, boolean isLast, boolean isLogComplete) {
+  public void beginSnapshotChunk(
+      long requestId, boolean isLast, boolean isLogComplete, long finalBlockIndex) {
     begin(snapshotChunk)
         .requestId(requestId)
         .last(toFlag(isLast))
-        .logComplete(toFlag(isLogComplete));
+        .logComplete(toFlag(isLogComplete))
+        .finalBlockIndex(finalBlockIndex);
+    beginData();
+  }
+
+  public ArchiveRequestEncoder beginArchiveRequest() {
+    return begin(archiveRequest);
+  }
+
+  public void writeArchiveOffer(long firstBlockIndex, boolean isIntact, List<Long> fileNumbers) {
+    begin(archiveOffer).firstBlockIndex(firstBlockIndex).intact(toFlag(isIntact));
+    beginData();
+    for (long number : fileNumbers) {
+      buffer.putLong(length, number, LITTLE_ENDIAN);
+      extendData(Long.BYTES);
+    }
+  }
+
+  public FileRequestEncoder beginFileRequest() {
+    return begin(fileRequest);
+  }
+
+  /** Begins a message whose data is the bytes that are added next. */
+  public void beginFileChunk() {
+    begin(fileChunk);
     beginData();
   }
 

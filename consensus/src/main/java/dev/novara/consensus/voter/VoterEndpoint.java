@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.novara.consensus.BackOffTimer;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.consensus.catchup.ArchiveHandler;
 import dev.novara.consensus.catchup.FetchHandler;
 import dev.novara.consensus.catchup.PeerCatchUp;
 import dev.novara.consensus.codec.AppendDecoder;
+import dev.novara.consensus.codec.ArchiveRequestDecoder;
 import dev.novara.consensus.codec.ConfirmRequestDecoder;
 import dev.novara.consensus.codec.ControlRequestDecoder;
 import dev.novara.consensus.codec.ControlResponseDecoder;
@@ -16,6 +18,7 @@ import dev.novara.consensus.codec.ExitReportDecoder;
 import dev.novara.consensus.codec.FetchMode;
 import dev.novara.consensus.codec.FetchRequestDecoder;
 import dev.novara.consensus.codec.FetchResponseDecoder;
+import dev.novara.consensus.codec.FileRequestDecoder;
 import dev.novara.consensus.codec.Flag;
 import dev.novara.consensus.codec.HandoverRequestDecoder;
 import dev.novara.consensus.codec.HeartbeatDecoder;
@@ -376,8 +379,26 @@ public final class VoterEndpoint implements Network.Handler {
           catchUp.getFetcher().onFetchResponse(connection, reader, clock.nanoTime());
       case SnapshotChunkDecoder.TEMPLATE_ID ->
           catchUp.getFetcher().onSnapshotChunk(connection, reader, clock.nanoTime());
+      case ArchiveRequestDecoder.TEMPLATE_ID -> {
+        ArchiveRequestDecoder request = reader.readFields(new ArchiveRequestDecoder());
+        requireArchiveHandler()
+            .onArchiveRequest(
+                connection, Math.max(1, request.firstBlockIndex()), request.lastBlockIndex());
+      }
+      case FileRequestDecoder.TEMPLATE_ID -> {
+        FileRequestDecoder request = reader.readFields(new FileRequestDecoder());
+        requireArchiveHandler().onFileRequest(connection, request.fileIndex(), request.position());
+      }
       default -> onFetchMessage(connection, templateId);
     }
+  }
+
+  private ArchiveHandler requireArchiveHandler() {
+    ArchiveHandler handler = fetchHandler.getArchiveHandler();
+    if (handler == null) {
+      throw reader.createUnexpectedMessageException();
+    }
+    return handler;
   }
 
   private void onFetchMessage(Connection connection, int templateId) {

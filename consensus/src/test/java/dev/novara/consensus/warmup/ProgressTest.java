@@ -565,7 +565,7 @@ class ProgressTest {
       Connection connection, long requestId, LogPosition position, EpochHistory history) {
     byte[] prefix = BookSnapshot.encodePrefix(position, history);
     var writer = new MessageWriter();
-    writer.beginSnapshotChunk(requestId, true, true);
+    writer.beginSnapshotChunk(requestId, true, true, 0);
     writer.addBytes(new UnsafeBuffer(prefix), 0, prefix.length);
     writer.sendTo(connection);
   }

@@ -47,7 +47,7 @@ class SnapshotChoiceTest {
         boolean isSnapshotPreferred) {
       if (isPruned) {
         byte[] prefix = BookSnapshot.encodePrefix(position, getTail().getHistory());
-        chunkWriter.beginSnapshotChunk(requestId, false, true);
+        chunkWriter.beginSnapshotChunk(requestId, false, true, 0);
         chunkWriter.addBytes(new UnsafeBuffer(prefix), 0, prefix.length);
         chunkWriter.sendTo(connection);
       } else {
@@ -59,7 +59,7 @@ class SnapshotChoiceTest {
     public void onSnapshotRequest(Connection connection, long requestId) {
       transferCount++;
       if (lastChunkHook.test(replicaIndex)) {
-        chunkWriter.beginSnapshotChunk(requestId, true, true);
+        chunkWriter.beginSnapshotChunk(requestId, true, true, 0);
         chunkWriter.sendTo(connection);
       } else {
         connection.close();

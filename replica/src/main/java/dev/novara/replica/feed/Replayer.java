@@ -204,7 +204,7 @@ final class Replayer implements Agent, AutoCloseable {
         .log(
             Level.WARNING,
             "cannot replay from step " + replay.firstStep + ": " + cause.getMessage());
-    if (directory.getSkippedBlockIndex() > 0) {
+    if (directory.getBackfillBlockIndex() > 0) {
       replay.error = FeedError.NOT_SYNCED;
       return;
     }

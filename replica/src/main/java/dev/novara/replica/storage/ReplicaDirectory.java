@@ -5,6 +5,7 @@ import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import dev.novara.replica.storage.archive.ArchiveFailureException;
 import dev.novara.replica.storage.archive.LogArchive;
+import dev.novara.replica.storage.archive.UnfetchedBlocks;
 import dev.novara.replica.storage.disk.Disk;
 import dev.novara.replica.storage.disk.DiskFullException;
 import dev.novara.replica.storage.disk.FileNames;
@@ -39,6 +40,7 @@ public final class ReplicaDirectory implements AutoCloseable {
   private final BlockLog log;
   private final SnapshotStore snapshots;
   private final LogArchive archive;
+  private final UnfetchedBlocks unfetchedBlocks;
   private volatile boolean isSnapshotLost;
   private volatile boolean isRepairPermitted;
   private volatile boolean isStartMissing;
@@ -71,6 +73,7 @@ public final class ReplicaDirectory implements AutoCloseable {
     this.snapshots = snapshots;
     isStartMissing = log.getFirstBlockIndex() > metadata.getBounds().firstBlockIndex();
     archive = new LogArchive(disk, log, snapshots);
+    unfetchedBlocks = new UnfetchedBlocks(disk);
   }
 
   /** Creates a member of a new cluster. Refuses a directory that holds replica state. */
@@ -269,6 +272,18 @@ public final class ReplicaDirectory implements AutoCloseable {
     return getMissingBlockIndex(true);
   }
 
+  public UnfetchedBlocks getUnfetchedBlocks() {
+    return unfetchedBlocks;
+  }
+
+  /** Returns the last block that the replica has yet to fetch into its log or archive, or 0. */
+  public long getBackfillBlockIndex() {
+    // Read first, because skipped blocks become unfetched ones before they cease to be skipped.
+    long skippedIndex = getSkippedBlockIndex();
+    UnfetchedBlocks.Range range = unfetchedBlocks.findRangeBefore(log.getFirstBlockIndex());
+    return range == null ? skippedIndex : Math.max(skippedIndex, range.lastIndex());
+  }
+
   /** Returns whether every block that was not pruned is stored, as far as is known. */
   public boolean isLogComplete() {
     return getSkippedBlockIndex() == 0 && getDamagedBlockIndex() == 0;
@@ -302,6 +317,28 @@ public final class ReplicaDirectory implements AutoCloseable {
     return prepender.linkSegments();
   }
 
+  /** Lets the log start with {@code head}, as if the blocks before it had been pruned. */
+  public void endBackfill(Segment head) {
+    backfilledSegment = head;
+  }
+
+  /**
+   * Gives up the skipped steps, if there are any.
+   *
+   * @throws NovaraException unless they end with {@code lastStep}
+   */
+  public void acceptLostSteps(long lastStep) {
+    Segment head = findBackfillHead();
+    if (head != null) {
+      if (head.base().lastStep() != lastStep) {
+        throw new NovaraException(
+            "--accept-lost-steps is %d, but %s lacks the steps up to %d"
+                .formatted(lastStep, disk.getLocation(), head.base().lastStep()));
+      }
+      endBackfill(head);
+    }
+  }
+
   /**
    * Lets {@link #discardDamagedBlocks} cut the log before a block that no snapshot covers, if it is
    * unreadable.
@@ -322,8 +359,8 @@ public final class ReplicaDirectory implements AutoCloseable {
    */
   public boolean discardDamagedBlocks() {
     if (isStartMissing && log.getSegments().getFirst().equals(backfilledSegment)) {
-      // The peers have pruned any blocks before it.
-      raiseFirstBlockIndex(log.getFirstBlockIndex());
+      // A peer has pruned any blocks before it.
+      skipPrunedBlocks(log.getFirstBlockIndex() - 1);
       isStartMissing = false;
     }
     if (isSnapshotLost || (isRepairPermitted && getMissingBlockIndex(false) > 0)) {
@@ -401,7 +438,7 @@ public final class ReplicaDirectory implements AutoCloseable {
 
   /** Durably replaces the whole log by one that continues after a stored snapshot's prefix. */
   public void restartLogAfter(LogPrefix prefix) {
-    raiseFirstBlockIndex(prefix.position().blockIndex() + 1);
+    skipPrunedBlocks(prefix.position().blockIndex());
     log.restartAfter(prefix);
     metadata.updateBounds(_ -> log.getBounds());
     isStartMissing = false;
@@ -428,6 +465,11 @@ public final class ReplicaDirectory implements AutoCloseable {
    */
   public void recordLogEnd() {
     metadata.updateBounds(old -> log.getBounds().withFirstBlockIndex(old.firstBlockIndex()));
+  }
+
+  private void skipPrunedBlocks(long lastBlockIndex) {
+    unfetchedBlocks.addBlocks(metadata.getBounds().firstBlockIndex(), lastBlockIndex);
+    raiseFirstBlockIndex(lastBlockIndex + 1);
   }
 
   private void raiseFirstBlockIndex(long blockIndex) {

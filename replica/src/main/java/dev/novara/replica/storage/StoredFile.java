@@ -54,11 +54,14 @@ public record StoredFile(
   /** Reads the whole file {@code name}, which may be damaged or of any kind. */
   public static String computeArchivedName(Disk disk, String name) {
     StoredFile file = parseName(disk, name);
-    String digest = computeDigest(disk, name);
-    return file == null
-        ? name + "-" + digest
-        : String.format(
-            Locale.ROOT, "%019d-%d-%s%s", file.readFirstStep(), file.number, digest, file.suffix);
+    return file == null ? name + "-" + computeDigest(disk, name) : file.computeArchivedName();
+  }
+
+  /** Reads the whole file, which may be damaged. */
+  public String computeArchivedName() {
+    String contentDigest = computeDigest(disk, name);
+    return String.format(
+        Locale.ROOT, "%019d-%d-%s%s", readFirstStep(), number, contentDigest, suffix);
   }
 
   /** Returns the {@code STEP} of a segment's or snapshot's archived name. */

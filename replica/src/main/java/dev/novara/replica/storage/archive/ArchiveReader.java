@@ -39,6 +39,18 @@ public final class ArchiveReader implements AutoCloseable {
    */
   public record Gap(long nextBlockIndex, long lastStep, @Nullable StoredFile damagedFile) {}
 
+  /**
+   * Consecutive blocks that one file supplies.
+   *
+   * @param isIntact whether the file is undamaged, as far as these blocks and its digest show
+   */
+  public record Span(
+      StoredFile file,
+      long firstBlockIndex,
+      long lastBlockIndex,
+      long lastStep,
+      boolean isIntact) {}
+
   /** {@code baseEpoch} is the entry of the base's epoch, or null if the base is the log's start. */
   private record Candidate(
       StoredFile file, Segment segment, EpochHistory.@Nullable Entry baseEpoch) {
@@ -97,6 +109,67 @@ public final class ArchiveReader implements AutoCloseable {
           LogReader source = openReader(candidate);
           return source.seekStep(step) ? openBlock(candidate, source.getNextBlockIndex()) : null;
         });
+  }
+
+  /**
+   * Returns the span that starts with the lowest of these blocks that a file supplies, or null. It
+   * prefers an intact file, and reads it to its end.
+   *
+   * @throws DiskFailureException if a file that may have the first block could not be read
+   */
+  public @Nullable Span findSpan(long firstBlockIndex, long lastBlockIndex) {
+    if (firstBlockIndex > lastBlockIndex) {
+      return null;
+    }
+    Candidate nearest = findNearestCandidate(base -> base.blockIndex() < firstBlockIndex);
+    Span span = nearest == null ? null : readSpan(nearest, firstBlockIndex);
+    if (span != null && span.isIntact) {
+      return span;
+    }
+    List<Candidate> candidates = listCandidates();
+    span = null;
+    for (Candidate candidate : candidates) {
+      Span other =
+          candidate.getBaseIndex() < firstBlockIndex ? readSpan(candidate, firstBlockIndex) : null;
+      if (other != null && other.isIntact) {
+        return other;
+      }
+      span = span == null ? other : span;
+    }
+    if (span != null) {
+      return span;
+    }
+    throwIfReadFailed();
+    return candidates.reversed().stream()
+        .filter(candidate -> candidate.getBaseIndex() >= firstBlockIndex)
+        .filter(candidate -> candidate.getBaseIndex() < lastBlockIndex)
+        .map(candidate -> readSpan(candidate, candidate.getBaseIndex() + 1))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable Span readSpan(Candidate candidate, long firstBlockIndex) {
+    long lastBlockIndex = 0;
+    long lastStep = 0;
+    boolean isIntact = false;
+    try {
+      for (BlockHeader block = openBlock(candidate, firstBlockIndex);
+          block != null;
+          block = readOwnBlock(Objects.requireNonNull(reader))) {
+        lastBlockIndex = block.getBlockIndex();
+        lastStep = block.getLastStep();
+      }
+      isIntact = lastBlockIndex > 0 && !candidate.file.hasWrongDigest();
+    } catch (LogDamageException _) {
+      // The blocks before the damage serve.
+    } catch (DiskFailureException exception) {
+      recordReadFailure(candidate.file, exception);
+      return null;
+    }
+    return lastBlockIndex == 0
+        ? null
+        : new Span(candidate.file, firstBlockIndex, lastBlockIndex, lastStep, isIntact);
   }
 
   /** Returns whether a segment starts with block 1. */
@@ -161,13 +234,7 @@ public final class ArchiveReader implements AutoCloseable {
 
   private @Nullable BlockHeader searchFiles(
       Predicate<LogPosition> isPossibleBase, Function<Candidate, @Nullable BlockHeader> search) {
-    // The nearest known segment almost always holds the block, and needs no listing.
-    Candidate nearest =
-        listedCandidates.stream()
-            .filter(candidate -> isPossibleBase.test(candidate.segment.base()))
-            .filter(this::isOfHistory)
-            .findFirst()
-            .orElse(null);
+    Candidate nearest = findNearestCandidate(isPossibleBase);
     BlockHeader block = nearest == null ? null : searchFile(nearest, search);
     if (block != null) {
       return block;
@@ -183,6 +250,15 @@ public final class ArchiveReader implements AutoCloseable {
     close();
     throwIfReadFailed();
     return null;
+  }
+
+  /** The nearest known segment almost always holds the block, and needs no listing. */
+  private @Nullable Candidate findNearestCandidate(Predicate<LogPosition> isPossibleBase) {
+    return listedCandidates.stream()
+        .filter(candidate -> isPossibleBase.test(candidate.segment.base()))
+        .filter(this::isOfHistory)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns null after a failure, because another file may hold the block. */

@@ -17,6 +17,7 @@ import dev.novara.replica.storage.snapshot.SnapshotCandidates;
 import dev.novara.replica.storage.snapshot.SnapshotFile;
 import dev.novara.replica.storage.snapshot.SnapshotStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -51,10 +52,7 @@ public final class LogArchive {
 
   /** As {@link SnapshotStore#loadNewestAtOrBefore}, among the archived snapshots too. */
   public @Nullable LogPrefix loadNewestAtOrBefore(long step, SnapshotStore.ContentReader reader) {
-    // In this order, a file that a prune moves meanwhile is listed at least once.
-    var files = new ArrayList<>(StoredFile.listFiles(disk));
-    files.addAll(StoredFile.listArchivedFiles(disk));
-    return SnapshotCandidates.sortNewestFirst(files, snapshots.getClusterId())
+    return SnapshotCandidates.sortNewestFirst(listAllFiles(), snapshots.getClusterId())
         .loadFirst(
             prefix ->
                 prefix.position().lastStep() <= step
@@ -67,6 +65,50 @@ public final class LogArchive {
 
   public Reader newReader() {
     return new Reader();
+  }
+
+  public ArchiveImporter newImporter() {
+    return new ArchiveImporter(disk, log, snapshots.getClusterId(), this);
+  }
+
+  /** Returns the stored and archived snapshots that end with one of these blocks, oldest first. */
+  public List<StoredFile> listSnapshots(long firstBlockIndex, long lastBlockIndex) {
+    return listAllFiles().stream()
+        .filter(StoredFile::isSnapshot)
+        .filter(file -> file.number() >= firstBlockIndex && file.number() <= lastBlockIndex)
+        .sorted(Comparator.comparingLong(StoredFile::number))
+        .toList();
+  }
+
+  /** In this order, a file that a prune moves meanwhile is listed at least once. */
+  private List<StoredFile> listAllFiles() {
+    var files = new ArrayList<>(StoredFile.listFiles(disk));
+    files.addAll(StoredFile.listArchivedFiles(disk));
+    return files;
+  }
+
+  /**
+   * Adds the segment with the lowest of these blocks that the log has, unless the archive has that
+   * block. A peer needs it if this log starts before its oldest snapshot. It returns false while
+   * that segment is not closed and final, and requests the roll that this needs.
+   */
+  public boolean tryAddSegment(Reader reader, long firstBlockIndex, long lastBlockIndex) {
+    long finalIndex = log.getFinalBlockIndex();
+    List<Segment> segments = listFinalSegments(finalIndex);
+    long blockIndex = Math.max(firstBlockIndex, segments.getFirst().base().blockIndex() + 1);
+    if (blockIndex > Math.min(lastBlockIndex, finalIndex)
+        || reader.findSpan(blockIndex, blockIndex) != null) {
+      return true;
+    }
+    if (segments.getLast().base().blockIndex() < blockIndex) {
+      log.requestRoll();
+      return false;
+    }
+    log.getMaintenance().completeCompaction();
+    List<Segment> predecessors =
+        segments.stream().filter(segment -> segment.base().blockIndex() < blockIndex).toList();
+    log.getMaintenance().addToArchive(predecessors.getLast().sequence());
+    return true;
   }
 
   /** Removes and returns the description of a damaged file that was pruned, or returns null. */
@@ -194,7 +236,7 @@ public final class LogArchive {
     return boundary;
   }
 
-  private void addRange(long firstStep, long lastStep, List<String> names) {
+  void addRange(long firstStep, long lastStep, List<String> names) {
     try {
       Disk archive = disk.openArchive();
       // The operator may have moved the whole archive meanwhile.
@@ -265,6 +307,12 @@ public final class LogArchive {
     public @Nullable BlockHeader readBlockOfStep(long step) {
       BlockHeader block = reader.readBlockOfStep(step);
       return block != null && block.getBlockIndex() < log.getFirstBlockIndex() ? block : null;
+    }
+
+    /** As {@link ArchiveReader#findSpan}, among the blocks that the log knows as final. */
+    public ArchiveReader.@Nullable Span findSpan(long firstBlockIndex, long lastBlockIndex) {
+      long finalIndex = Math.max(log.getFinalBlockIndex(), log.getFirstBlockIndex() - 1);
+      return reader.findSpan(firstBlockIndex, Math.min(lastBlockIndex, finalIndex));
     }
 
     /** Closes the files. A later read opens them again. */

@@ -80,6 +80,11 @@ public interface Disk {
 
   void syncDirectory();
 
+  /** Returns whether enough space is free for files that the log does not need. */
+  default boolean hasSpareSpace() {
+    return true;
+  }
+
   /** An open file. One thread at a time uses an instance. */
   interface File extends AutoCloseable {
     long getSize();

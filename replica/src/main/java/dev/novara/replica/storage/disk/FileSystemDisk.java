@@ -57,6 +57,7 @@ public final class FileSystemDisk implements Disk {
   private static final Set<String> UNLISTED_NAMES =
       Set.of(
           LOCK_NAME, ARCHIVE_NAME, SPARE_ARCHIVE_NAME, MOUNTED_MARKER_NAME, EXTERNAL_MARKER_NAME);
+  private static final long MAX_LOG_RESERVE_BYTES = 1 << 30;
   private static final OpenOption DIRECT = loadDirectOption();
 
   private final Path directory;
@@ -319,6 +320,12 @@ public final class FileSystemDisk implements Disk {
       throw translateException("access", path, exception);
     }
     return archive;
+  }
+
+  @Override
+  public boolean hasSpareSpace() {
+    java.io.File file = directory.toFile();
+    return file.getUsableSpace() > Math.min(MAX_LOG_RESERVE_BYTES, file.getTotalSpace() / 8);
   }
 
   @Override

@@ -81,6 +81,11 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
+  public boolean hasSpareSpace() {
+    return delegate.hasSpareSpace();
+  }
+
+  @Override
   public File open(String name, Mode mode) {
     File file = delegate.open(name, mode);
     return new File() {
