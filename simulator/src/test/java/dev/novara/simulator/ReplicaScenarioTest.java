@@ -346,6 +346,23 @@ class ReplicaScenarioTest {
   }
 
   @Test
+  void repairCutsNoLogBeforeTheOnlyIntactCopyOfABlock() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      scenario.runMillis(80);
+      scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
+      for (ReplicaService replica : scenario.cluster.replicas) {
+        flipBitInBlock(replica, replica.getHost().getIndex() == 0 ? 5 : 15);
+        listFiles(replica, ".snapshot").forEach(replica.getDisk()::delete);
+      }
+      scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
+
+      scenario.checkPromises();
+      assertThat(scenario.cluster.replicas)
+          .allMatch(replica -> replica.getLog().getFirstBlockIndex() == 1);
+    }
+  }
+
+  @Test
   void replicasThatLostTheirOldestSegmentFetchItAgain() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
       scenario.runMillis(120);

@@ -59,7 +59,11 @@ public final class RepairScheduler {
       }
       if (replicator.hasVotedFor(session.getReplicaIndex(), expectedIndex)) {
         voterCount++;
-        damaged = damaged == null && session.getDamagedBlockIndex() > 0 ? session : damaged;
+        // A repair cuts the log, whose later blocks the replicas with later damage can need.
+        if (session.getDamagedBlockIndex()
+            > (damaged == null ? 0 : damaged.getDamagedBlockIndex())) {
+          damaged = session;
+        }
       } else if (session.getDamagedBlockIndex() > 0
           // A replica with a blocked flush would act on the request at an unknown later time.
           && !replicator.isVoteOverdue(session.getReplicaIndex(), nowNanos)) {
