@@ -28,6 +28,8 @@ EXCLUSIVE_CLASS = "dev.novara.distribution.ArchiveTest"
 CPUS_PER_WORKER = 4
 SHARD_SECONDS = 100
 JVM_TIMEOUT_SECONDS = 1800
+# CI has root and every tool, so any other skip there is a test that did not run.
+EXPECTED_SKIP_REASONS = ("known issue: ", "too few CPUs to spin")
 
 
 @dataclass(frozen=True)
@@ -84,12 +86,23 @@ def build_command(shard: Shard, output_directory: Path) -> list[str]:
     ]
 
 
+def classify_result(test_case: ElementTree.Element) -> str:
+    if {child.tag for child in test_case} & {"failure", "error"}:
+        return "failed"
+    reason = test_case.findtext("skipped")
+    if reason is None:
+        return "passed"
+    if "NOVARA_STRICT_SKIPS" in os.environ and not any(expected in reason for expected in EXPECTED_SKIP_REASONS):
+        print(f"unexpected skip of {test_case.get('name')}: {reason.strip()[:300]}", flush=True)
+        return "failed"
+    return "skipped"
+
+
 def count_results(output_directory: Path) -> Counter[str]:
     counts: Counter[str] = Counter()
     for report in output_directory.glob("TEST-*.xml"):
         for test_case in ElementTree.parse(report).iter("testcase"):
-            tags = {child.tag for child in test_case}
-            counts["failed" if tags & {"failure", "error"} else "skipped" if "skipped" in tags else "passed"] += 1
+            counts[classify_result(test_case)] += 1
     return counts
 
 

@@ -135,7 +135,7 @@ class KilledClusterUpgradeTest {
     try (var client =
         LaneClient.open(config.sequencers().getFirst().laneDirectory(), lane, listener, options)) {
       await()
-          .atMost(Duration.ofMinutes(1))
+          .atMost(Duration.ofSeconds(10))
           .pollInSameThread()
           .pollInterval(Duration.ofMillis(1))
           .untilAsserted(

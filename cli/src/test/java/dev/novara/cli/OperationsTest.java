@@ -81,7 +81,7 @@ class OperationsTest {
 
     cluster.kill(new Member(Role.REPLICA, 0));
     cluster.pause(new Member(Role.REPLICA, 1));
-    CommandResult degraded = runStatus("--timeout-ms=5000");
+    CommandResult degraded = runStatus();
     assertThat(degraded.output())
         .startsWith("DEGRADED")
         .contains("replica0 is stopped", "replica1 is paused");

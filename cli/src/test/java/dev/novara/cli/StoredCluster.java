@@ -72,7 +72,7 @@ public enum StoredCluster {
             .replace("[[gateway]]", "[[gateway]]\ningress_ports = [" + ports.next() + "]"));
   }
 
-  String readOutput(String name) throws IOException {
+  public String readOutput(String name) throws IOException {
     return Files.readString(getPath(name));
   }
 

@@ -20,13 +20,22 @@ final class GatewayUpgradeTest {
     Path configFile = stored.unpackFiles(directory);
     try (var venue = new GatewayCluster(LocalCluster.start(configFile, directory.resolve("logs")));
         var client = venue.createClient(2).logOn(" 141=Y")) {
+      if (stored == StoredCluster.VERSION_6) {
+        // That release kept its sessions in the log, which lacks the order in flight.
+        assertThat(venue.runCommand("trades")).isEqualTo(stored.readOutput("trades.csv"));
+        client.send("35=H 11=in-flight 54=2");
+      }
       Message report = client.receive();
       while (getValue(report, 11).equals("resting")) {
         assertFields(report, "97=Y");
         report = client.receive();
       }
-      assertFields(report, "11=in-flight 150=8");
-      assertThat(getValue(report, 58)).startsWith("busy");
+      if (stored == StoredCluster.VERSION_6) {
+        assertFields(report, "11=in-flight 150=I 39=8");
+      } else {
+        assertFields(report, "11=in-flight 150=8");
+        assertThat(getValue(report, 58)).startsWith("busy");
+      }
 
       venue.runCommand("order", "--firm", 0, "--side", "buy", "--price", 101, "--quantity", 4);
       client.expect("150=F 11=resting 32=1 14=3 151=6");

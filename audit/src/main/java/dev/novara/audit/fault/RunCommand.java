@@ -7,6 +7,7 @@ import dev.novara.audit.check.Findings;
 import dev.novara.audit.check.Promise;
 import dev.novara.audit.check.RecordRestoreCommand;
 import dev.novara.audit.check.RunHistory;
+import dev.novara.audit.check.TradeRecordChecker;
 import dev.novara.audit.fix.FixFirm;
 import dev.novara.audit.fix.FixRecordFile;
 import dev.novara.audit.record.RecordCommand;
@@ -274,6 +275,11 @@ public final class RunCommand implements Callable<Integer> {
       }
       RandomFaultInjector.log("checking");
       check.check(cluster.recordDirectory, history);
+      TradeRecordChecker.checkTrades(
+          history,
+          (firm, firstStep) ->
+              cluster.runRequiredCommand("trades", "--firm=" + firm, "--from=" + firstStep),
+          findings);
       RandomFaultInjector.log("checked");
       if (!findings.getBrokenPromises().isEmpty()) {
         cluster.saveRecords();

@@ -106,7 +106,11 @@ final class FixRequestGenerator {
   }
 
   private FixMessage createOrder(String type, String side, int price, int quantity) {
-    return createRequest(type)
+    FixMessage order = createRequest(type);
+    if (requestCount % 3 != 0) {
+      order.set(Tag.ACCOUNT, "A" + requestCount % 7);
+    }
+    return order
         .set(Tag.SIDE, side)
         .set(Tag.ORD_TYPE, 2)
         .set(Tag.PRICE, price)

@@ -2,6 +2,7 @@ package dev.novara.audit.fix;
 
 /** The FIX 4.4 tags that the audit uses. */
 public final class Tag {
+  public static final int ACCOUNT = 1;
   public static final int BEGIN_SEQ_NO = 7;
   public static final int CL_ORD_ID = 11;
   public static final int CUM_QTY = 14;
@@ -39,6 +40,7 @@ public final class Tag {
   public static final int EXEC_TYPE = 150;
   public static final int LEAVES_QTY = 151;
   public static final int SECONDARY_ORDER_ID = 198;
+  public static final int SECONDARY_EXEC_ID = 527;
   public static final int MASS_CANCEL_REQUEST_TYPE = 530;
   public static final int PASSWORD = 554;
   public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;

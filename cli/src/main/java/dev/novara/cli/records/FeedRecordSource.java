@@ -6,11 +6,12 @@ import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.feed.FeedStep;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 
-/** Reads gateway records from the running replicas, with the operator's key. */
+/** Reads steps and gateway records from the running replicas, with the operator's key. */
 final class FeedRecordSource implements LabelFinder.Source {
   private static final long WAIT_NANOS = 100_000_000;
 
@@ -44,6 +45,13 @@ final class FeedRecordSource implements LabelFinder.Source {
               long step, long timeMicros, int firm, DirectBuffer buffer, int offset, int length) {
             if (step <= lastStep) {
               listener.onGatewayRecord(step, timeMicros, firm, buffer, offset, length);
+            }
+          }
+
+          @Override
+          public void onStep(FeedStep step) {
+            if (step.getStep() <= lastStep) {
+              listener.onStep(step);
             }
           }
         };

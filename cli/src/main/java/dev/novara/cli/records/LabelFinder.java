@@ -4,30 +4,29 @@ import dev.novara.client.feed.FeedListener;
 import dev.novara.cluster.command.OrderLabels;
 import dev.novara.cluster.command.OrderLabels.Label;
 import dev.novara.protocol.NovaraException;
-import java.util.concurrent.TimeUnit;
+import dev.novara.protocol.feed.FeedStep;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the Account and ClOrdID of the orders that trade in a range of steps. It follows the
- * range's gateway records, and reads ever more of the earlier ones if an order can be older.
+ * Finds the Account and ClOrdID of the orders that trade in a range of steps. It follows the range,
+ * and reads ever more of the earlier steps while a label depends on them.
  */
 final class LabelFinder implements FeedListener {
   private static final long MIN_LOOKBACK_STEPS = 1 << 20;
   private static final int LOOKBACK_FACTOR = 8;
-
-  /** The id of a FIX order is the gateway's UTC time in microseconds, which is after 2020. */
-  private static final long MIN_ORDER_ID = 1_600_000_000_000_000L;
-
-  private static final long MAX_CLOCK_ERROR_MICROS = TimeUnit.HOURS.toMicros(1);
 
   /** The log around the range. */
   interface Source {
     /** Returns a step that precedes the firm's gateway records, or 0 if it has none so far. */
     long findFirstRecordStep(int firm);
 
-    /** Passes the gateway records of those steps to {@code listener}. */
+    /**
+     * Passes those steps and their gateway records to {@code listener}.
+     *
+     * @throws NovaraException if a step is missing
+     */
     void readRecords(long firstStep, long lastStep, FeedListener listener);
   }
 
@@ -38,8 +37,10 @@ final class LabelFinder implements FeedListener {
   /** It has the records from this step on. */
   private long firstStep;
 
-  private long firstTimeMicros = Long.MAX_VALUE;
-  private boolean hasFailed;
+  /** The highest step from which a read has failed, or 0. */
+  private long unreadableStep;
+
+  private @Nullable NovaraException readFailure;
 
   LabelFinder(Supplier<OrderLabels> factory, Source source, long firstStep) {
     this.factory = factory;
@@ -54,26 +55,39 @@ final class LabelFinder implements FeedListener {
     byte[] record = new byte[length];
     buffer.getBytes(offset, record);
     labels.addRecord(firm, record);
-    firstTimeMicros = Math.min(firstTimeMicros, timeMicros);
   }
 
-  /** It must have all records through {@code step}, in which the order trades. */
-  @Nullable Label findLabel(int firm, long orderId, long step) {
-    Label label = labels.findLabel(firm, orderId);
-    while (label == null && mayPrecedeRecords(firm, orderId)) {
-      long stepCount = Math.max(MIN_LOOKBACK_STEPS, LOOKBACK_FACTOR * (step - firstStep));
-      readFrom(Math.max(source.findFirstRecordStep(firm), step - stepCount), step);
-      label = labels.findLabel(firm, orderId);
-    }
-    return label;
+  @Override
+  public void onStep(FeedStep step) {
+    labels.addStep(step);
   }
 
-  private boolean mayPrecedeRecords(int firm, long orderId) {
-    if (hasFailed || orderId < MIN_ORDER_ID || orderId - MAX_CLOCK_ERROR_MICROS > firstTimeMicros) {
-      return false;
-    }
+  /**
+   * It must have all records through {@code step}, in which the order trades.
+   *
+   * @throws NovaraException if the label depends on steps that are missing
+   */
+  Label findLabel(int firm, long orderId, long step) {
     long firstRecordStep = source.findFirstRecordStep(firm);
-    return firstRecordStep > 0 && firstRecordStep < firstStep;
+    if (firstRecordStep == 0) {
+      return Label.NONE;
+    }
+    while (true) {
+      Label label = labels.findLabel(firm, orderId, firstStep <= firstRecordStep);
+      if (label != null) {
+        return label;
+      }
+      if (readFailure != null && unreadableStep + 1 == firstStep) {
+        throw new NovaraException(
+            "the Account and ClOrdID of order %d of firm %d, which trades in step %d, depend on steps before %d: %s; --no-labels prints the trades without them"
+                .formatted(orderId, firm, step, firstStep, readFailure.getMessage()),
+            readFailure);
+      }
+      long stepCount = Math.max(MIN_LOOKBACK_STEPS, LOOKBACK_FACTOR * (step - firstStep));
+      long newFirstStep = Math.max(firstRecordStep, step - stepCount);
+      readFrom(
+          newFirstStep > unreadableStep ? newFirstStep : (unreadableStep + firstStep) / 2, step);
+    }
   }
 
   private void readFrom(long newFirstStep, long lastStep) {
@@ -82,12 +96,9 @@ final class LabelFinder implements FeedListener {
       source.readRecords(newFirstStep, lastStep, longer);
       labels = longer.labels;
       firstStep = newFirstStep;
-      firstTimeMicros = longer.firstTimeMicros;
     } catch (NovaraException exception) {
-      hasFailed = true;
-      System.err.println(
-          "novara: orders from before step %d lack their Account and ClOrdID: %s"
-              .formatted(firstStep, exception.getMessage()));
+      unreadableStep = newFirstStep;
+      readFailure = exception;
     }
   }
 }

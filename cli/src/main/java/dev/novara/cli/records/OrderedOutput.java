@@ -87,7 +87,7 @@ final class OrderedOutput {
 
     /** Returns false if the text is discarded, or the output is closed. */
     boolean appendText(CharSequence text) {
-      byte[] bytes = text.toString().getBytes(StandardCharsets.US_ASCII);
+      byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
       if (index != currentIndex && spillBytes + bytes.length <= maxSpillBytes && trySpill(bytes)) {
         return !isAborted;
       }

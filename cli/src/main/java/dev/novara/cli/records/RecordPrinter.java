@@ -10,6 +10,7 @@ import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.replica.feed.StoredFeed;
 import dev.novara.replica.storage.StoredLog;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -28,7 +29,7 @@ abstract class RecordPrinter implements FeedListener {
   final long lastStep;
 
   /** Takes rows, and returns false if the output is closed. */
-  private Predicate<CharSequence> rowSink = text -> !System.out.append(text).checkError();
+  private Predicate<CharSequence> rowSink = RecordPrinter::writeRows;
 
   RecordPrinter(String header, long firstStep, long lastStep) {
     this.firstStep = firstStep;
@@ -42,6 +43,12 @@ abstract class RecordPrinter implements FeedListener {
 
   static String formatNonzero(long value) {
     return value == 0 ? "" : Long.toString(value);
+  }
+
+  /** The encoding of {@code System.out} depends on the locale. */
+  private static boolean writeRows(CharSequence text) {
+    System.out.writeBytes(text.toString().getBytes(StandardCharsets.UTF_8));
+    return !System.out.checkError();
   }
 
   /** The subscription may also deliver records after {@link #lastStep}. */

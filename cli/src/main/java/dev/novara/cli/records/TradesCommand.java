@@ -5,6 +5,7 @@ import dev.novara.cli.FeedNames;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.OrderLabels;
+import dev.novara.cluster.command.OrderLabels.Label;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -13,13 +14,13 @@ import dev.novara.protocol.Ranges;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.feed.StoredFeed;
 import dev.novara.replica.storage.StoredLog;
 import java.nio.file.Path;
 import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,9 +35,9 @@ import picocli.CommandLine.Option;
     })
 public final class TradesCommand implements Callable<Integer> {
   private static final String HEADER =
-      "step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id,trade_id,"
-          + "taker_account,taker_cl_ord_id,maker_account,maker_cl_ord_id";
-  private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[,\"\r\n]");
+      "step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id,trade_id";
+  private static final String LABEL_HEADER =
+      ",taker_account,taker_cl_ord_id,maker_account,maker_cl_ord_id";
 
   @Mixin private FeedAccess.Options options = new FeedAccess.Options();
   @Mixin private StepRange range = new StepRange();
@@ -51,6 +52,11 @@ public final class TradesCommand implements Callable<Integer> {
       description =
           "Reads this replica directory and its archive. It needs no cluster file or key.")
   private @Nullable Path directory;
+
+  @Option(
+      names = "--no-labels",
+      description = "Omits the columns of Account and ClOrdID, which can need earlier steps.")
+  private boolean omitsLabels;
 
   @Override
   public Integer call() {
@@ -122,22 +128,19 @@ public final class TradesCommand implements Callable<Integer> {
     range.printEndOfFiles(lastStep, lastName);
   }
 
-  private static String quoteCell(String text) {
-    return SPECIAL_CHARACTER.matcher(text).find() ? '"' + text.replace("\"", "\"\"") + '"' : text;
-  }
-
   private final class TradePrinter extends RecordPrinter {
-    /** Is null for a key that gets no gateway records. */
+    /** Is null with {@code --no-labels}, and for a key that gets no gateway records. */
     private @Nullable LabelFinder labels;
 
     TradePrinter(long firstStep, long lastStep) {
-      super(HEADER, firstStep, lastStep);
+      super(omitsLabels ? HEADER : HEADER + LABEL_HEADER, firstStep, lastStep);
     }
 
     void findLabelsIn(LabelFinder.Source source) {
       labels =
           ServiceLoader.load(OrderLabels.class).stream()
               .findFirst()
+              .filter(_ -> !omitsLabels)
               .map(provider -> new LabelFinder(provider, source, firstStep))
               .orElse(null);
     }
@@ -159,7 +162,12 @@ public final class TradesCommand implements Callable<Integer> {
                 earlierFeed.readRecords(
                     fromStep,
                     toStep,
-                    _ -> true,
+                    feedRecord -> {
+                      if (feedRecord instanceof FeedStep step) {
+                        listener.onStep(step);
+                      }
+                      return true;
+                    },
                     defect -> {
                       throw new NovaraException(defect);
                     });
@@ -177,6 +185,13 @@ public final class TradesCommand implements Callable<Integer> {
     }
 
     @Override
+    public void onStep(FeedStep step) {
+      if (labels != null) {
+        labels.onStep(step);
+      }
+    }
+
+    @Override
     boolean printsSteps() {
       return false;
     }
@@ -186,6 +201,11 @@ public final class TradesCommand implements Callable<Integer> {
       if (event.getKind() == EventBatch.TRADE
           && event.getStep() <= lastStep
           && (firm == null || firm == event.getTakerFirm() || firm == event.getMakerFirm())) {
+        // A failure must not leave a part of the row.
+        Label takerLabel =
+            findLabel(event.getTakerFirm(), event.getTakerOrderId(), event.getStep());
+        Label makerLabel =
+            findLabel(event.getMakerFirm(), event.getMakerOrderId(), event.getStep());
         rows.append(event.getStep()).append(',');
         rows.append(timeFormat.formatTime(event.getTimeMicros())).append(',');
         rows.append(event.getPrice()).append(',').append(event.getQuantity()).append(',');
@@ -197,16 +217,21 @@ public final class TradesCommand implements Callable<Integer> {
         rows.append(
             FeedRecord.formatRecordId(
                 event.getStep(), event.getRecordIndex(), event.getTimeMicros()));
-        appendLabel(event.getTakerFirm(), event.getTakerOrderId(), event.getStep());
-        appendLabel(event.getMakerFirm(), event.getMakerOrderId(), event.getStep());
+        if (!omitsLabels) {
+          appendLabel(takerLabel);
+          appendLabel(makerLabel);
+        }
         rows.append('\n');
       }
     }
 
-    private void appendLabel(int orderFirm, long orderId, long step) {
-      OrderLabels.Label label = labels == null ? null : labels.findLabel(orderFirm, orderId, step);
-      rows.append(',').append(label == null ? "" : quoteCell(label.account()));
-      rows.append(',').append(label == null ? "" : quoteCell(label.clOrdId()));
+    private Label findLabel(int orderFirm, long orderId, long step) {
+      return labels == null ? Label.NONE : labels.findLabel(orderFirm, orderId, step);
+    }
+
+    private void appendLabel(Label label) {
+      rows.append(',').append(CsvText.formatCell(label.account()));
+      rows.append(',').append(CsvText.formatCell(label.clOrdId()));
     }
   }
 }

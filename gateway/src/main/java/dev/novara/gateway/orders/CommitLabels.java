@@ -1,88 +1,64 @@
 package dev.novara.gateway.orders;
 
-import dev.novara.client.RequestType;
 import dev.novara.cluster.command.OrderLabels;
 import dev.novara.gateway.store.CommitCodec;
-import dev.novara.gateway.store.Json;
-import dev.novara.gateway.store.Key;
-import dev.novara.gateway.store.Table;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.feed.FeedStep;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the open orders and pending replacements in the firms' commits. */
+/** Passes each firm's commits and accepted steps to its {@link FirmLabels}. */
 public final class CommitLabels implements OrderLabels {
   private final CommitCodec codec = new CommitCodec();
-  private final Map<Integer, FirmLabels> firms = new HashMap<>();
+  private final @Nullable Firm[] firms = new Firm[Limits.MAX_FIRMS];
 
-  private static final class FirmLabels {
-    final List<byte[]> partialRecords = new ArrayList<>();
-    final Map<Long, Order> ordersByOrderId = new HashMap<>();
-    final Map<Long, Order> ordersByBookOrderId = new HashMap<>();
-
-    /** By the id that its order will have. */
-    final Map<Long, LaneRequest> replacements = new HashMap<>();
-  }
+  private record Firm(FirmLabels labels, List<byte[]> partialRecords) {}
 
   @Override
   public void addRecord(int firm, byte[] record) {
     if (!CommitCodec.isCommitRecord(record)) {
       return;
     }
-    FirmLabels labels = firms.computeIfAbsent(firm, _ -> new FirmLabels());
+    List<byte[]> partialRecords = getFirm(firm).partialRecords;
     if (CommitCodec.isFirstRecord(record)) {
-      labels.partialRecords.clear();
-    } else if (labels.partialRecords.isEmpty()) {
+      partialRecords.clear();
+    } else if (partialRecords.isEmpty()) {
       return;
     }
-    labels.partialRecords.add(record);
+    partialRecords.add(record);
     if (CommitCodec.isLastRecord(record)) {
-      codec
-          .decodeCommit(labels.partialRecords)
-          .changes()
-          .forEach((key, value) -> applyChange(labels, key, value));
-      labels.partialRecords.clear();
+      getFirm(firm).labels.applyCommit(codec.decodeCommit(partialRecords));
+      partialRecords.clear();
     }
   }
 
   @Override
-  public @Nullable Label findLabel(int firm, long bookOrderId) {
-    FirmLabels labels = firms.get(firm);
-    if (labels == null) {
-      return null;
+  public void addStep(FeedStep step) {
+    if (step.getFirm() >= Limits.MAX_FIRMS || ResultCode.isRejection(step.getResultCode())) {
+      return;
     }
-    LaneRequest request = labels.replacements.get(bookOrderId);
-    Order order =
-        request == null
-            ? labels.ordersByBookOrderId.get(bookOrderId)
-            : labels.ordersByOrderId.get(request.orderId());
-    if (request != null && order != null) {
-      Command command = request.command();
-      return new Label(
-          command.account().isEmpty() ? order.account : command.account(),
-          command.clOrdId().isEmpty() ? order.clOrdId : command.clOrdId());
+    ControlStep control = step.getControl();
+    if (control == null) {
+      getFirm(step.getFirm()).labels.applyRequest(step.getClientOrderId(), step.getTargetOrderId());
+    } else if (control.kind().hasFirm()) {
+      getFirm(control.firm()).labels.applyControl(control);
     }
-    return order == null ? null : new Label(order.account, order.clOrdId);
   }
 
-  private static void applyChange(FirmLabels labels, Key key, byte[] value) {
-    if (key.tableCode() == Table.OPEN_ORDER.getCode()) {
-      Order previous = labels.ordersByOrderId.remove((Long) key.name());
-      if (previous != null) {
-        labels.ordersByBookOrderId.remove(previous.bookOrderId);
-      }
-      if (value.length > 0) {
-        Order order = Json.decodeValue(value, Order.class);
-        labels.ordersByOrderId.put(order.orderId, order);
-        labels.ordersByBookOrderId.put(order.bookOrderId, order);
-      }
-    } else if (key.tableCode() == Table.PENDING_REQUEST.getCode()) {
-      LaneRequest request = value.length == 0 ? null : Json.decodeValue(value, LaneRequest.class);
-      labels.replacements.compute(
-          (Long) key.name(),
-          (_, _) -> request != null && request.type() == RequestType.REPLACE ? request : null);
+  @Override
+  public @Nullable Label findLabel(int firm, long bookOrderId, boolean hasAllRecords) {
+    return getFirm(firm).labels.findLabel(bookOrderId, hasAllRecords);
+  }
+
+  private Firm getFirm(int index) {
+    Firm firm = firms[index];
+    if (firm == null) {
+      firm = new Firm(new FirmLabels(), new ArrayList<>());
+      firms[index] = firm;
     }
+    return firm;
   }
 }

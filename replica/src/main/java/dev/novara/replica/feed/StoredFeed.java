@@ -3,6 +3,7 @@ package dev.novara.replica.feed;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.book.OrderBook;
+import dev.novara.book.VenueControls;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
@@ -39,6 +40,7 @@ public final class StoredFeed implements AutoCloseable {
   private final ChainCursor cursor = new ChainCursor();
   private final GatewayRecords records = new GatewayRecords();
   private GatewayRecordListener recordListener = (_, _, _, _, _, _) -> {};
+  private boolean includesWriterSteps;
 
   /** As {@code FeedListener.onGatewayRecord}. */
   public interface GatewayRecordListener {
@@ -94,14 +96,19 @@ public final class StoredFeed implements AutoCloseable {
     }
   }
 
-  /** Makes {@link #readRecords} pass the gateway records of its range to {@code listener}. */
+  /**
+   * Makes {@link #readRecords} pass the gateway records of its range to {@code listener}, and
+   * include the steps of the firms that have such records.
+   */
   public void setGatewayRecordListener(GatewayRecordListener listener) {
+    includesWriterSteps = true;
     recordListener = listener;
   }
 
   /** Returns a step that precedes the firm's gateway records among the steps read so far, or 0. */
   public long getFirstRecordStep(int firm) {
-    return book.getControls().getFirstRecordStep(book.getControls().getLane(firm));
+    VenueControls controls = book.getControls();
+    return controls.hasFirm(firm) ? controls.getFirstRecordStep(controls.getLane(firm)) : 0;
   }
 
   @Override
@@ -200,7 +207,7 @@ public final class StoredFeed implements AutoCloseable {
     @Override
     public void addStep(int index, int resultCode, long resultDetail, int removedLevel) {
       writer.addStep(index, resultCode, resultDetail, removedLevel);
-      if (includesSteps) {
+      if (includesSteps || (includesWriterSteps && getFirstRecordStep(readLastFirm()) != 0)) {
         passLastRecord(step);
       }
     }
@@ -209,6 +216,11 @@ public final class StoredFeed implements AutoCloseable {
     public void addEvent(long header, long takerOrderId, long makerOrderId, long priceQuantity) {
       writer.addEvent(header, takerOrderId, makerOrderId, priceQuantity);
       passLastRecord(event);
+    }
+
+    private int readLastFirm() {
+      return StepBatch.unpackFirm(
+          ring.getWord(ring.getWritePosition() - 1, FeedRecord.HEADER_WORD));
     }
 
     private void passLastRecord(FeedRecord flyweight) {
