@@ -2,6 +2,7 @@ package dev.novara.replica.storage.archive;
 
 import dev.novara.replica.storage.disk.Disk;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -64,7 +65,7 @@ public final class UnfetchedBlocks {
 
   /** Removes these blocks from each range that starts among them. A crash can undo that. */
   public void removeBlocks(long firstIndex, long lastIndex) {
-    for (Range range : ranges) {
+    for (Range range : List.copyOf(ranges)) {
       if (range.firstIndex < firstIndex || range.firstIndex > lastIndex) {
         continue;
       }
