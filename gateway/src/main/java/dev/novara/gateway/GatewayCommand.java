@@ -41,6 +41,7 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
   }
 
   private AutoCloseable startGateway(ClusterConfig config, int index) throws IOException {
+    SoftHeapLimit.applyLimit();
     Thread.ofPlatform().name("feed-warm-up").daemon().start(FeedWarmUp::run);
     KeyDirectory.open(config.keyDirectory()).checkHasGatewayKeys(index + 1);
     LaneOwnershipCheck.checkLanes(config, index);
