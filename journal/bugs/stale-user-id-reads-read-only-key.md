@@ -9,4 +9,6 @@
 - **Rejected:** To refuse the start. The other hosts' replicas would still serve that key.
 - **Cost:** The lane's user on the other hosts loses its feed until `lane grant` is repeated there.
 - **What remains:** From the copy of the directory until a sequencer of that host has started and the cluster serves, nothing of the venue runs that could close the key.
+  So the manual copies the directory without its access control lists, and a start now restores the directory's entry as well as the key's. A copy with those lists stays exposed.
+  Only a key outside that directory would need no list there. Clients of earlier releases read `laneN.key`, and a link in its place would dangle after each reboot and break a copy onto an older directory.
 - **Test:** `ServiceUnitsTest` and `KeyCommandsTest.keyThatAnotherUserCanReadInAReadOnlyDirectoryIsRevoked`, which mounts the directory for a real sequencer. Each fails with its fix removed. The units were not run under systemd.

@@ -222,6 +222,8 @@ public final class LaneGrants {
     if (userId.equals(OptionalInt.of(grant.userId()))) {
       setLaneAccess(laneDirectory, grant, READ_WRITE, true, LaneGrants::acquireStartLock);
       setKeyAccess(keyDirectory, grant, READ);
+      // A copy for another host has no lists, because a user id can mean another user there.
+      setDirectoryAccess(keyDirectory, grant, true, LaneGrants::acquireStartLock);
       return;
     }
     String problem =

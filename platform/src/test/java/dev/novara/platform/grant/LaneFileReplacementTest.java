@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.platform.file.AccessControlLists;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventFiles;
@@ -228,6 +229,27 @@ class LaneFileReplacementTest {
     assertThat(getUserPermissions(directory.resolve("lane-0.requests"), 54_321)).isZero();
     assertThat(getUserPermissions(keys.resolve("lane0.key"), 54_321)).isZero();
     assertThat(getUserPermissions(keys.resolve("lane1.key"), grant.userId())).isPositive();
+  }
+
+  @Test
+  void startOpensAKeyDirectoryThatWasCopiedWithoutItsLists() throws Exception {
+    Path keys = copyKeyDirectory("--preserve=timestamps");
+    assertThat(AccessControlLists.listUserIds(keys.resolve("lane1.key"))).isEmpty();
+
+    LaneGrants.restoreGrants(keys, directory, LaneGrants.readGrants(keys, 2));
+
+    assertThat(getUserPermissions(keys, grant.userId())).isEqualTo(AccessControlLists.SEARCH);
+    assertThat(getUserPermissions(keys.resolve("lane1.key"), grant.userId())).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the lists of the key directory name user ids",
+      failure = "user ids that can read the copy")
+  void copyOfAKeyDirectoryWithItsListsOpensNoKeyBeforeAStart() throws Exception {
+    assertThat(AccessControlLists.listUserIds(copyKeyDirectory("--archive").resolve("lane1.key")))
+        .as("user ids that can read the copy")
+        .isEmpty();
   }
 
   @Test
@@ -482,5 +504,11 @@ class LaneFileReplacementTest {
 
     assertThat(replacement.consumeReplacement()).isFalse();
     assertThat(LaneGrant.read(root.resolve("keys"), 1)).isEqualTo(grant);
+  }
+
+  private Path copyKeyDirectory(String option) throws IOException, InterruptedException {
+    var command = new ProcessBuilder("cp", "-r", option, "keys", "copy").directory(root.toFile());
+    assertThat(command.start().waitFor()).isZero();
+    return root.resolve("copy");
   }
 }
