@@ -19,8 +19,6 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,27 +26,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import org.agrona.IoUtil;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The Berkeley DB with a table for each lane. No write waits for a flush. */
 public final class CacheDirectory implements AutoCloseable {
-  private static final System.Logger LOGGER = System.getLogger(CacheDirectory.class.getName());
   private static final long MEMORY_BYTES = 128L << 20;
 
   /** The log cleaner holds a record's lock while it reads the disk. */
   private static final long LOCK_TIMEOUT_MINUTES = 5;
 
   private final ProcessLock lock;
+  private final CacheDamage damage;
   private final Environment environment;
   private final List<DatabaseTable> tables = new ArrayList<>();
 
   /** Moves a damaged cache to {@code directory}/damaged, so that it is rebuilt from the log. */
   public CacheDirectory(Path directory) throws IOException {
     PrivateDirectories.createConfidentialDirectory(directory);
+    damage = new CacheDamage(directory);
     lock = ProcessLock.acquire(directory.resolve("lock"), directory.toString());
     try {
-      environment = openEnvironment(directory);
+      environment = openEnvironment(directory, damage);
     } catch (DatabaseException | IOException exception) {
       lock.close();
       throw new NovaraException(
@@ -64,17 +63,19 @@ public final class CacheDirectory implements AutoCloseable {
 
   @Override
   public void close() {
-    tables.forEach(table -> table.database.close());
-    environment.close();
-    lock.close();
+    try (lock;
+        environment) {
+      tables.forEach(table -> table.database.close());
+    }
   }
 
   private Database openDatabase(String name) {
-    return environment.openDatabase(
-        null, name, new DatabaseConfig().setAllowCreate(true).setTransactional(true));
+    var config = new DatabaseConfig().setAllowCreate(true).setTransactional(true);
+    return readDatabase(() -> environment.openDatabase(null, name, config));
   }
 
-  private static Environment openEnvironment(Path directory) throws IOException {
+  private static Environment openEnvironment(Path directory, CacheDamage damage)
+      throws IOException {
     var config = new EnvironmentConfig().setAllowCreate(true).setTransactional(true);
     config.setCacheSize(MEMORY_BYTES).setCacheMode(CacheMode.EVICT_LN);
     config.setDurability(Durability.COMMIT_NO_SYNC);
@@ -85,21 +86,36 @@ public final class CacheDirectory implements AutoCloseable {
     config.setConfigParam(EnvironmentConfig.FREE_DISK, Long.toString(64L << 20));
     config.setConfigParam(EnvironmentConfig.LOG_FLUSH_NO_SYNC_INTERVAL, "100 ms");
     config.setConfigParam(EnvironmentConfig.LOG_FLUSH_SYNC_INTERVAL, "5 s");
+    // Its detector needs an inotify instance, of which a user has few.
+    config.setConfigParam(EnvironmentConfig.LOG_DETECT_FILE_DELETE, "false");
+    damage.tryMoveFiles();
     try {
       return new Environment(directory.toFile(), config);
     } catch (EnvironmentFailureException exception) {
-      Path damagedDirectory = directory.resolve("damaged");
-      LOGGER.log(
-          Level.WARNING, "moving the cache to " + damagedDirectory + ": " + exception.getMessage());
-      IoUtil.delete(damagedDirectory.toFile(), false);
-      Files.createDirectory(damagedDirectory);
-      try (var files = Files.newDirectoryStream(directory, "*.jdb")) {
-        for (Path file : files) {
-          Files.move(file, damagedDirectory.resolve(file.getFileName()));
-        }
+      damage.recordFailure(exception);
+      if (!damage.tryMoveFiles()) {
+        throw exception;
       }
       return new Environment(directory.toFile(), config);
     }
+  }
+
+  private <T> T readDatabase(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (EnvironmentFailureException exception) {
+      damage.recordFailure(exception);
+      throw exception;
+    }
+  }
+
+  private void updateDatabase(Runnable update) {
+    var unused =
+        readDatabase(
+            () -> {
+              update.run();
+              return true;
+            });
   }
 
   private final class DatabaseTable implements CacheTable {
@@ -114,7 +130,9 @@ public final class CacheDirectory implements AutoCloseable {
     @Override
     public byte @Nullable [] findValue(byte[] key) {
       var value = new DatabaseEntry();
-      return database.get(null, new DatabaseEntry(key), value, LockMode.READ_UNCOMMITTED)
+      return readDatabase(
+                  () ->
+                      database.get(null, new DatabaseEntry(key), value, LockMode.READ_UNCOMMITTED))
               == OperationStatus.SUCCESS
           ? value.getData()
           : null;
@@ -126,7 +144,7 @@ public final class CacheDirectory implements AutoCloseable {
       var value = new DatabaseEntry();
       try (Cursor cursor = database.openCursor(null, CursorConfig.READ_UNCOMMITTED)) {
         for (Get move = Get.SEARCH_GTE;
-            cursor.get(key, value, move, null) != null && hasPrefix(key.getData(), prefix);
+            moveCursor(cursor, key, value, move) && hasPrefix(key.getData(), prefix);
             move = Get.NEXT) {
           consumer.accept(key.getData(), value.getData());
         }
@@ -135,6 +153,10 @@ public final class CacheDirectory implements AutoCloseable {
 
     @Override
     public void writeEntries(List<Map.Entry<byte[], byte[]>> entries) {
+      updateDatabase(() -> commitEntries(entries));
+    }
+
+    private void commitEntries(List<Map.Entry<byte[], byte[]>> entries) {
       Transaction transaction = environment.beginTransaction(null, null);
       try (Cursor cursor =
           database.openCursor(transaction, new CursorConfig().setNonSticky(true))) {
@@ -152,14 +174,19 @@ public final class CacheDirectory implements AutoCloseable {
 
     @Override
     public void deleteEntries(byte[] prefix) {
-      readEntries(prefix, (key, _) -> database.delete(null, new DatabaseEntry(key)));
+      readEntries(
+          prefix, (key, _) -> updateDatabase(() -> database.delete(null, new DatabaseEntry(key))));
     }
 
     @Override
     public void deleteAll() {
       database.close();
-      environment.truncateDatabase(null, name, false);
+      updateDatabase(() -> environment.truncateDatabase(null, name, false));
       database = openDatabase(name);
+    }
+
+    private boolean moveCursor(Cursor cursor, DatabaseEntry key, DatabaseEntry value, Get move) {
+      return readDatabase(() -> cursor.get(key, value, move, null) != null);
     }
 
     private static boolean hasPrefix(byte[] key, byte[] prefix) {
