@@ -5,6 +5,7 @@ import dev.novara.gateway.cache.CacheDirectory;
 import dev.novara.gateway.cache.LaneCache;
 import dev.novara.gateway.dropcopy.DropCopyServer;
 import dev.novara.gateway.link.FirmLink;
+import dev.novara.gateway.link.RelayFirmLink;
 import dev.novara.gateway.log.FinalLog;
 import dev.novara.gateway.log.ReplicaLog;
 import dev.novara.gateway.log.ReplicaQueries;
@@ -25,15 +26,16 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.IdleMode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
@@ -42,6 +44,7 @@ import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.HighResolutionClock;
 import org.agrona.concurrent.NoOpIdleStrategy;
+import org.agrona.concurrent.SleepingMillisIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** Starts the threads that serve FIX. */
@@ -63,13 +66,15 @@ final class FixGateway implements AutoCloseable {
   FixGateway(
       ClusterConfig config,
       int index,
-      Function<Runnable, FirmLink> linkFactory,
+      Function<Runnable, RelayFirmLink> linkFactory,
       Counters counters,
       boolean acceptsDataLoss)
       throws IOException {
     this.config = config;
     gateway = config.gateways().get(index);
     cache = new CacheDirectory(gateway.directory().resolve("cache"));
+    var dataLossOption = new DataLossOption(gateway.directory(), acceptsDataLoss);
+    Map<SessionAgent, RelayFirmLink> linksByAgent = new HashMap<>();
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     Credentials credentials = keys.loadCredentials(Principal.ofGateway(index));
     var queries =
@@ -83,9 +88,10 @@ final class FixGateway implements AutoCloseable {
           Executors.newSingleThreadExecutor(
               Thread.ofPlatform().name("fix-cache").daemon().factory());
       var agent = new AtomicReference<SessionAgent>();
+      RelayFirmLink link = linkFactory.apply(() -> Objects.requireNonNull(agent.get()).wakeUp());
       SessionContext context =
           createContext(
-              linkFactory.apply(() -> Objects.requireNonNull(agent.get()).wakeUp()),
+              link,
               new ReplicaLog(
                   credentials, config.getFeedAddresses(), laneMask, FeedFilter.GATEWAY, queries),
               counters);
@@ -96,7 +102,8 @@ final class FixGateway implements AutoCloseable {
                       new LaneCache(
                           lane, laneCount, cache.openTable(keys.getClusterId(), lane), writer))
               .toList();
-      agent.set(new SessionAgent(context, caches, laneCount, acceptsDataLoss));
+      agent.set(new SessionAgent(context, caches, laneCount, dataLossOption.isValid()));
+      linksByAgent.put(agent.get(), link);
       lanes.forEach(lane -> agentsByLane.put(lane, agent.get()));
     }
     SharedFiles files = SharedFiles.load(config, index);
@@ -116,16 +123,20 @@ final class FixGateway implements AutoCloseable {
                         FeedFilter.OWN_LANE,
                         queries),
                 (firm, minStep) -> getAgent(firm).postTickSizeQuery(firm, minStep)));
-    for (SessionAgent agent : Set.copyOf(agentsByLane.values())) {
-      threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
-    }
+    var unused =
+        CompletableFuture.allOf(
+                linksByAgent.keySet().stream()
+                    .map(SessionAgent::getFirstCatchUp)
+                    .toArray(CompletableFuture<?>[]::new))
+            .thenRun(dataLossOption::markUsed);
+    startSessionThreads(linksByAgent);
     if (config.idleMode() == IdleMode.SPIN) {
       Thread.ofPlatform()
           .name("gateway-warm-up")
           .daemon()
           .start(() -> GatewayWarmUp.runWarmUp(files, gateway.directory()));
     }
-    if (Files.notExists(ImportAgent.getStoreDirectory(gateway))) {
+    if (!ImportAgent.needsImport(ImportAgent.getStoreDirectory(gateway))) {
       acceptor.start();
       return;
     }
@@ -147,6 +158,25 @@ final class FixGateway implements AutoCloseable {
   @Override
   public void close() {
     CloseHelper.closeAll(acceptor, threads, cache);
+  }
+
+  private void startSessionThreads(Map<SessionAgent, RelayFirmLink> linksByAgent) {
+    List<SessionWatchdog.WatchedThread> watchedThreads = new ArrayList<>();
+    linksByAgent.forEach(
+        (agent, link) -> {
+          threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
+          watchedThreads.add(
+              new SessionWatchdog.WatchedThread(
+                  agent::getTimerCount,
+                  () -> {
+                    acceptor.suspendHandler(agent);
+                  },
+                  () -> acceptor.resumeHandler(agent)));
+        });
+    threads.start(
+        new SessionWatchdog(watchedThreads),
+        new SleepingMillisIdleStrategy(SessionWatchdog.CHECK_INTERVAL.toMillis()),
+        CpuAffinity.UNPINNED);
   }
 
   private SessionAgent getAgent(int firm) {

@@ -8,6 +8,7 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.runtime.AtomicFiles;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImportAgent implements Agent {
   private static final System.Logger LOGGER = System.getLogger(ImportAgent.class.getName());
+  private static final String MARKER_FILE_NAME = "imported";
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ClusterConfig config;
@@ -68,6 +70,26 @@ final class ImportAgent implements Agent {
     return gateway.directory().resolve("store");
   }
 
+  static boolean needsImport(Path storeDirectory) {
+    return !Files.notExists(storeDirectory)
+        && !Files.exists(storeDirectory.resolve(MARKER_FILE_NAME));
+  }
+
+  /**
+   * Returns the store's path afterwards. A mount point cannot be renamed, and gets a marker file.
+   */
+  static Path markImported(Path storeDirectory, Path newDirectory) throws IOException {
+    try {
+      AtomicFiles.renameDurably(storeDirectory, newDirectory);
+      return newDirectory;
+    } catch (FileSystemException exception) {
+      LOGGER.log(System.Logger.Level.WARNING, "cannot rename the store: " + exception.getMessage());
+      AtomicFiles.replaceDurably(
+          storeDirectory.resolve(MARKER_FILE_NAME), file -> Files.writeString(file, ""));
+      return storeDirectory;
+    }
+  }
+
   @Override
   public int doWork() throws IOException {
     StoreImport current = storeImport;
@@ -80,12 +102,10 @@ final class ImportAgent implements Agent {
     }
     onClose();
     Path newDirectory = directory.resolveSibling("store.imported-" + System.currentTimeMillis());
-    Files.move(directory, newDirectory);
-    AtomicFiles.flushPath(directory.resolveSibling(""));
     LOGGER.log(
         System.Logger.Level.INFO,
         "the log has the %d firms of the store, which is now %s"
-            .formatted(current.getFirms().size(), newDirectory));
+            .formatted(current.getFirms().size(), markImported(directory, newDirectory)));
     completionHandler.accept(current.getFirms());
     return 1;
   }

@@ -3,7 +3,6 @@ package dev.novara.gateway.binary;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.launch.CounterNames;
-import dev.novara.gateway.link.FirmLink;
 import dev.novara.gateway.link.RelayFirmLink;
 import dev.novara.gateway.link.ShardPort;
 import dev.novara.gateway.log.LogFollower;
@@ -56,7 +55,7 @@ public final class BinaryGateway implements AutoCloseable {
   /**
    * Returns a link for one other thread. Any thread can call {@code wakeUp} when the link has work.
    */
-  public FirmLink createFirmLink(Runnable wakeUp) {
+  public RelayFirmLink createFirmLink(Runnable wakeUp) {
     return new RelayFirmLink(shards, ports, wakeUp);
   }
 

@@ -2,6 +2,7 @@ package dev.novara.gateway.cache;
 
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.gateway.log.FeedOutageDetector;
 import dev.novara.gateway.log.FeedStallDetector;
 import dev.novara.gateway.log.FinalLog;
 import dev.novara.gateway.log.FinalStepReader;
@@ -50,6 +51,8 @@ public final class CacheFollower implements AutoCloseable {
   private final Listener listener;
   private final CommitCodec codec = new CommitCodec();
   private final FeedStallDetector stallDetector = new FeedStallDetector();
+  private final FeedOutageDetector outageDetector = new FeedOutageDetector();
+  private final CompletableFuture<Void> firstCatchUp = new CompletableFuture<>();
   private @Nullable FinalStepReader reader;
   private @Nullable CompletableFuture<FinalLog.Start> startQuery;
   private @Nullable String failure;
@@ -61,7 +64,10 @@ public final class CacheFollower implements AutoCloseable {
   private long finalStep;
   private EpochHistory epochs = EpochHistory.EMPTY;
 
-  /** If it {@code acceptsDataLoss}, a lane whose next step is in no archive starts empty. */
+  /**
+   * If it {@code acceptsDataLoss}, a lane whose next step is in no archive starts empty, until
+   * {@link #getFirstCatchUp}.
+   */
   public CacheFollower(
       List<LaneCache> lanes,
       int laneCount,
@@ -117,6 +123,23 @@ public final class CacheFollower implements AutoCloseable {
     return getCompleteStep(firm) >= step || isLogWithoutRecords;
   }
 
+  /** Completes when the caches have had all final steps for the first time. */
+  public CompletableFuture<Void> getFirstCatchUp() {
+    return firstCatchUp;
+  }
+
+  /**
+   * Returns whether the feed has an outage. Call it ten times a second.
+   *
+   * @param isNeeded whether the thread has firms, and a sequencer serves them
+   */
+  public boolean checkOutage(boolean isNeeded) {
+    return outageDetector.checkOutage(
+        isNeeded && !log.isCurrent(),
+        getMinStep(LaneCache::getCompleteStep) + (reader == null ? 0 : reader.getRecordCount()),
+        clock.nanoTime());
+  }
+
   /** Returns the count of lanes that get no steps because of a failure. */
   public int getFailedLaneCount() {
     return failure == null ? 0 : lanes.size();
@@ -164,6 +187,9 @@ public final class CacheFollower implements AutoCloseable {
         new FinalStepReader(lanes.stream().flatMapToInt(LaneCache::listFixFirms)) {
           @Override
           public void onFinality(long step, EpochHistory history) {
+            if (step > getCompleteStep()) {
+              outageDetector.recordBacklog();
+            }
             finalStep = step;
             epochs = history;
             lanes.forEach(lane -> lane.verifyFinality(step, history));
@@ -194,6 +220,7 @@ public final class CacheFollower implements AutoCloseable {
     isLogWithoutRecords =
         !hasSessions && !query.resultNow().mayHaveRecords() && emptyLanes.size() == lanes.size();
     if (isLogWithoutRecords) {
+      endFirstCatchUp();
       return false;
     }
     hasLostSteps = false;
@@ -229,6 +256,16 @@ public final class CacheFollower implements AutoCloseable {
     if (lastStep == source.getCompleteStep() && log.isCurrent()) {
       currentNanos = clock.nanoTime();
       setFailure(null);
+      endFirstCatchUp();
+    }
+  }
+
+  private void endFirstCatchUp() {
+    if (!firstCatchUp.isDone()) {
+      if (acceptsDataLoss) {
+        lanes.forEach(LaneCache::writeChanges);
+      }
+      firstCatchUp.complete(null);
     }
   }
 
@@ -259,7 +296,7 @@ public final class CacheFollower implements AutoCloseable {
 
   private void handleFeedFailure(FeedException exception) {
     boolean areStepsLost = !exception.isKeyRevoked() && !exception.isOutage();
-    if (areStepsLost && acceptsDataLoss) {
+    if (areStepsLost && acceptsDataLoss && !firstCatchUp.isDone()) {
       LOGGER.log(Level.WARNING, "discarding FIX sessions: " + exception.getMessage());
       long lastStep = getMinStep(LaneCache::getCompleteStep);
       clearLanes(lane -> lane.getCompleteStep() == lastStep);

@@ -35,6 +35,9 @@ public final class LaneCache {
   private long completeStep;
   private long writtenStep;
 
+  /** Whether the table has no position yet. */
+  private boolean isPositionNew;
+
   /** {@code writer} runs the writes of {@code table}. */
   public LaneCache(int lane, int laneCount, CacheTable table, Executor writer) {
     this.lane = lane;
@@ -68,6 +71,7 @@ public final class LaneCache {
   public void startAt(long firstStep) {
     clear();
     setPosition(ResumePoint.ofStep(firstStep));
+    isPositionNew = true;
   }
 
   public void clear() {
@@ -129,7 +133,10 @@ public final class LaneCache {
   }
 
   private void startWrite() {
-    if (history != null && completeStep != writtenStep) {
+    // Until it is verified, a new position has no history by which a later start could check it.
+    if (history != null
+        && (completeStep != writtenStep || (isPositionNew && history.getVerifiedStep() >= 0))) {
+      isPositionNew = false;
       writtenStep = completeStep;
       buffer.putValue(LANE_OWNER, POSITION_KEY, history.getResumePoint(completeStep + 1).encode());
       buffer.startWrite();

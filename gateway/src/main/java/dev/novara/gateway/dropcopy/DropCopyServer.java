@@ -1,6 +1,7 @@
 package dev.novara.gateway.dropcopy;
 
 import dev.novara.gateway.log.FinalLog;
+import dev.novara.gateway.session.HeartbeatTimer;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.SessionHandler;
@@ -75,7 +76,11 @@ public final class DropCopyServer implements SessionHandler {
       if (!hasPermit) {
         session.logOut("the gateway has " + MAX_SESSION_COUNT + " drop copies");
       }
+      long cycleNanos = System.nanoTime();
       while (!session.isEnded()) {
+        long nowNanos = System.nanoTime();
+        session.excludePause(nowNanos - cycleNanos - HeartbeatTimer.MAX_CHECK_INTERVAL_NANOS);
+        cycleNanos = nowNanos;
         if (isStopping) {
           session.logOut("the gateway is stopping");
         } else if (!session.poll()) {

@@ -99,6 +99,11 @@ public final class DropCopySession implements AutoCloseable {
     return canWait;
   }
 
+  /** See {@link HeartbeatTimer#excludePause}. */
+  void excludePause(long pauseNanos) {
+    timer.excludePause(pauseNanos);
+  }
+
   /** Incoming sequence numbers are not checked, because no message changes anything. */
   public void receiveMessage(Message message) {
     timer.recordReceipt();

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.status.AtomicCounter;
@@ -47,6 +48,7 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
   private final AtomicCounter connectionCount;
   private final InputShare input;
   private final AtomicCounter failedLaneCount;
+  private final AtomicLong timerCount = new AtomicLong();
   private final AtomicBoolean isWaiting = new AtomicBoolean();
   private int reportedConnectionCount;
   private int reportedFailedLaneCount;
@@ -103,6 +105,19 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
     postTask(() -> owners.values().forEach(owner -> owner.logOut("the gateway is stopping")));
   }
 
+  /** See {@link CacheFollower#getFirstCatchUp}. Any thread may call it. */
+  public CompletableFuture<Void> getFirstCatchUp() {
+    return follower.getFirstCatchUp();
+  }
+
+  /**
+   * Returns a count that grows ten times a second unless the thread is blocked. Any thread may call
+   * it.
+   */
+  public long getTimerCount() {
+    return timerCount.get();
+  }
+
   /** Ends the thread's wait. Call it after a change that the thread must see. */
   public void wakeUp() {
     if (isWaiting.get() && isWaiting.getAndSet(false)) {
@@ -129,8 +144,7 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
       task.run();
     }
     if (context.clock().nanoTime() - timerNanos >= 0) {
-      timerNanos = context.clock().nanoTime() + TIMER_INTERVAL_NANOS;
-      owners.values().stream().filter(owner -> !owner.isEnded()).forEach(FirmOwner::checkTimers);
+      checkTimers();
     }
     tickSizeQueries.removeIf(this::tryAnswerQuery);
     pollOwners();
@@ -165,6 +179,21 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
   @Override
   public String roleName() {
     return "fix-sessions";
+  }
+
+  private void checkTimers() {
+    long nowNanos = context.clock().nanoTime();
+    timerNanos = nowNanos + TIMER_INTERVAL_NANOS;
+    timerCount.incrementAndGet();
+    boolean hasOutage =
+        follower.checkOutage(owners.keySet().stream().anyMatch(context.link()::hasSequencer));
+    for (FirmOwner owner : owners.values()) {
+      if (hasOutage) {
+        owner.end("the gateway gets no steps from the replicas");
+      } else if (!owner.isEnded()) {
+        owner.checkTimers();
+      }
+    }
   }
 
   private void pollOwners() {

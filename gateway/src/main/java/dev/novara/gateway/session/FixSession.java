@@ -215,6 +215,9 @@ public final class FixSession {
           if (!session.isLoggedOn() || logons.isHoldingLogon()) {
             return;
           }
+          if (isDelayingInput()) {
+            timer.recordReceipt();
+          }
           if (timer.isTimedOut()) {
             throw new IOException("Timed out waiting for heartbeat");
           }
@@ -229,6 +232,11 @@ public final class FixSession {
             session.generateHeartbeat();
           }
         });
+  }
+
+  /** See {@link HeartbeatTimer#excludePause}. */
+  public void excludePause(long pauseNanos) {
+    timer.excludePause(pauseNanos);
   }
 
   /** Sends a Logout if the firm is logged on, and refuses further logons. */
@@ -256,6 +264,14 @@ public final class FixSession {
     }
     source.countProcessedInput();
     return input.remove();
+  }
+
+  /**
+   * Returns whether the firm's messages wait in the queue or the socket, by no fault of its own.
+   */
+  private boolean isDelayingInput() {
+    return unreadRequestCount < MAX_UNREAD_REQUEST_COUNT
+        && (!input.isEmpty() || (connection != null && !connection.hasInputPermit()));
   }
 
   private boolean mustRequestsWait() {

@@ -7,6 +7,9 @@ import org.agrona.concurrent.NanoClock;
 public final class HeartbeatTimer {
   public static final int MAX_INTERVAL_SECONDS = 120;
 
+  /** A thread that checks its sessions less often than this has been paused for the excess. */
+  public static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private static final double TEST_REQUEST_INTERVAL_COUNT = 1.5;
   private static final double TIMEOUT_INTERVAL_COUNT = 2.4;
 
@@ -36,6 +39,11 @@ public final class HeartbeatTimer {
 
   public void recordReceipt() {
     lastReceiveNanos = clock.nanoTime();
+  }
+
+  /** Takes {@code pauseNanos}, in which the gateway read nothing, from the firm's silence. */
+  public void excludePause(long pauseNanos) {
+    lastReceiveNanos += Math.clamp(pauseNanos, 0, clock.nanoTime() - lastReceiveNanos);
   }
 
   public void recordTestRequest() {

@@ -10,6 +10,7 @@ import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,10 +45,11 @@ public final class FixAcceptor implements AutoCloseable {
   private final int laneCount;
   private final LogonListener listener;
   private final Map<Connection, Login> logins = new ConcurrentHashMap<>();
+  private final Set<SessionHandler> suspendedHandlers = new HashSet<>();
   private final AgentThreads threads = new AgentThreads();
   private final List<SocketAgent> agents = new ArrayList<>();
 
-  private record Login(Logon logon, SessionPassword password) {}
+  private record Login(Logon logon, SessionPassword password, SessionHandler handler) {}
 
   public FixAcceptor(
       InetSocketAddress address,
@@ -79,6 +81,21 @@ public final class FixAcceptor implements AutoCloseable {
 
   public int getPort() {
     return listener.getPort();
+  }
+
+  /** Closes the connections of {@code handler}, and refuses new ones until it is resumed. */
+  public synchronized void suspendHandler(SessionHandler handler) {
+    suspendedHandlers.add(handler);
+    logins.forEach(
+        (connection, login) -> {
+          if (login.handler.equals(handler)) {
+            connection.abort();
+          }
+        });
+  }
+
+  public synchronized void resumeHandler(SessionHandler handler) {
+    suspendedHandlers.remove(handler);
   }
 
   /** Logs every firm out, and waits briefly for their confirmations. */
@@ -122,8 +139,11 @@ public final class FixAcceptor implements AutoCloseable {
     return logon.isDropCopy() ? passwords.selectDropCopies() : passwords;
   }
 
-  private synchronized void addConnection(Connection connection, Logon logon)
-      throws ProtocolException {
+  private synchronized void addConnection(
+      Connection connection, Logon logon, SessionHandler handler) throws ProtocolException {
+    if (suspendedHandlers.contains(handler)) {
+      throw new ProtocolException("the session thread of firm " + logon.firm() + " is blocked");
+    }
     if (logins.values().stream()
             .map(Login::logon)
             .filter(
@@ -134,7 +154,7 @@ public final class FixAcceptor implements AutoCloseable {
           "firm " + logon.firm() + " has " + MAX_CONNECTIONS_PER_FIRM + " connections");
     }
     var password = new SessionPassword(selectPasswords(logon), logon.firm(), logon.password());
-    logins.put(connection, new Login(logon, password));
+    logins.put(connection, new Login(logon, password, handler));
   }
 
   private void serveSocket(SocketChannel channel, Future<?> logonTimeout)
@@ -162,7 +182,7 @@ public final class FixAcceptor implements AutoCloseable {
             input,
             agents.get(logon.firm() % agents.size()),
             new InputListener(logon.firm(), sessions));
-    addConnection(socket.connection, logon);
+    addConnection(socket.connection, logon, sessions);
     listener.keepOpen(channel);
     try {
       sessions.postConnect(socket.connection, logon);
