@@ -5,5 +5,9 @@
 - **Cause:** A firm without a registration has no silence, and the book had none until its replay reached that step.
 - **Fix:** While the book is before a final step that it had already applied, the firms that were registered before count as registered.
 - **Cost:** A standby's replication thread reads two more shared words in each duty cycle, and scans all firm numbers during a rebuild.
-- **What remains, by reading:** If the discarded steps hold the firm's cancel, this sequencer's count has already ended. The cancel is then late if the lead returns before another sequencer logs it.
+- **A discarded cancel:** If the discarded steps held the firm's cancel, this sequencer's count had already ended. The count now continues while a firm is unregistered, and starts again only at a new registration step
+  (`cancelThatARebuildDiscardsDoesNotRestartTheTimeout`).
+- **A snapshot with new steps:** It did not show which firms had a session in them, so every firm's count started again. From protocol version 2 on, a snapshot has each firm's last registration step, which takes 12 bytes
+  (`snapshotWithNewStepsOfOtherFirmsDoesNotRestartTheTimeout`).
+- **What remains:** A sequencer counts no silence before its start, during its own pause, or while reports cannot reach it. It has no evidence of a silence then, and a guess could cancel early.
 - **Test:** `DisconnectRebuildTest`, seen to fail before the fix. The reproduction passes.

@@ -13,5 +13,6 @@
 It returned when the sessions moved into the log, because the owner kept the replaced timeout only in memory. After its loss, the next owner took the timeout of a FIX session for a leftover, and ended it even for a refused Logon.
 An owner now ends such a registration only for an accepted Logon, or after the cancel of the session that it belongs to. Otherwise it times out. `aRefusedLogonAfterTheLossOfAGatewayEndsNoRegistration` failed first.
 
-One case is open. A Logon is checked against state that only an owner has, so even a refused one binds, and a bind counts as a poll. An engine that retries faster than a stopped binary client's timeout therefore postpones that
-client's cancel (`refusedLogonsDoNotPostponeAnotherProgramsCancel`). A fix needs a bind that leaves the timeout running, which is a new field of the ingress protocol, or a refusal from the cache, which could send no Logout.
+One case remained: even a refused Logon bound the firm, and a bind counted as a poll, so an engine that kept retrying postponed a stopped client's cancel. A refused Logon with 7001=Y also logged the
+timeout of 3 s for a moment, which stayed if the gateway was lost then. The first bind now [leaves the timeout running](../bind-modes.md), and the gateway checks the numbers, the fields and the SendingTime before it asks for a
+registration. `refusedLogonsDoNotPostponeAnotherProgramsCancel` and `aRefusedLogonChangesAnotherProgramsTimeoutAtNoTime` failed first.

@@ -18,3 +18,7 @@ That flag was only in memory, so the case remained if the gateway was lost in th
 We chose the last, because a firm can enter an order again, but cannot undo a fill. The session's stored flag stays set until the reply is released, and the firm's next messages wait for that. The flag in memory is gone.
 `aLossDuringALogonThatTurnsItOffCancelsUnlessTheFirmHasTheReply` loses the gateway or the connection at each tick of the Logon, and ten of its 39 cases failed first. Two of those needed no lost gateway: the connection ended
 while the reply's commit was not yet final.
+
+No order removes the window. Take two runs in which the gateway is lost just before, and just after, it writes the reply to the socket. The log and every other process are equal in both, so the venue acts alike, but
+the firm expects a cancel in exactly one. The same holds for a valid Logon that turns the tag on: its registration must precede the reply, and so replaces another program's even if the reply is never sent.
+`aLossJustAfterTheReplyToALogonThatTurnsItOffKeepsTheOrders` and `aLossJustBeforeTheReplyToAValidLogonKeepsAnotherProgramsTimeout` show the two windows, and are expected to fail.

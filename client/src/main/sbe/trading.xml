@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a gateway's binary port. docs/protocol/binary.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.client.remote.codec"
-                   id="3" version="1" byteOrder="littleEndian">
+                   id="3" version="2" byteOrder="littleEndian">
   <types>
     <!-- No message has a group or variable data, so blockLength also delimits it. -->
     <composite name="messageHeader">
@@ -57,7 +57,9 @@
   </sbe:message>
 
   <!-- From both -->
-  <sbe:message name="Heartbeat" id="6"/>
+  <sbe:message name="Heartbeat" id="6">
+    <field name="disconnectTimeoutNanos" id="1" type="int64" sinceVersion="2"/>
+  </sbe:message>
 
   <!-- From the gateway -->
   <sbe:message name="LoggedOn" id="20">

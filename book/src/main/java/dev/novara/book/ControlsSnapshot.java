@@ -27,8 +27,12 @@ final class ControlsSnapshot {
   private ControlsSnapshot() {}
 
   static void write(VenueControls controls, DataOutput output) throws IOException {
+    int endIndex =
+        controls.getProtocolVersion() == ProtocolVersions.FIRST
+            ? VenueControls.REGISTRATION_STEPS
+            : STORED_WORDS;
     for (int index = controls.findNextWord(0);
-        index < STORED_WORDS;
+        index < endIndex;
         index = controls.findNextWord(index + 1)) {
       output.writeInt(index);
       output.writeLong(controls.getWord(index));
@@ -82,6 +86,11 @@ final class ControlsSnapshot {
   private static boolean isValidWord(VenueControls controls, int laneCount, int index, long value) {
     if (value == 0) {
       return false;
+    }
+    if (index >= VenueControls.REGISTRATION_STEPS) {
+      return controls.getProtocolVersion() > ProtocolVersions.FIRST
+          && controls.hasFirm(index - VenueControls.REGISTRATION_STEPS)
+          && value > 0;
     }
     if (index >= VenueControls.FIRST_RECORD_STEPS) {
       return index - VenueControls.FIRST_RECORD_STEPS < laneCount && value > 0;

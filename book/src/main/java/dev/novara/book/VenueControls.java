@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * 32848 + firm     twice the step that added it, plus 1 if its ids may have been reset
  * 36944 + lane     the encoded LaneOwner
  * 37008 + lane     the first fence of a session that may write gateway records
+ * 37072 + firm     the step that last registered it, from protocol version 2 on
  * 32782            protocol version, unless it is the first
  * </pre>
  */
@@ -57,19 +58,20 @@ public final class VenueControls {
   private static final long RESET_FLAG = 1;
   static final int LANE_OWNERS = FIRM_ORIGINS + Limits.MAX_FIRMS;
   static final int FIRST_RECORD_STEPS = LANE_OWNERS + Limits.MAX_LANES;
-  static final int STORED_WORDS = FIRST_RECORD_STEPS + Limits.MAX_LANES;
+
+  /** These change no result either. Snapshots store them from protocol version 2 on. */
+  static final int REGISTRATION_STEPS = FIRST_RECORD_STEPS + Limits.MAX_LANES;
+
+  static final int STORED_WORDS = REGISTRATION_STEPS + Limits.MAX_FIRMS;
 
   // These two follow from the stored words.
   private static final int ADDED_FIRM_COUNT = STORED_WORDS;
   private static final int LAST_KEY_STEP = STORED_WORDS + 1;
 
-  /** One word per firm, which is neither stored nor hashed. */
-  private static final int REGISTRATION_STEPS = LAST_KEY_STEP + 1;
-
   private static final int MAX_CHANGES_PER_CONTROL = 3;
 
   private final VenueSettings settings;
-  private final AtomicLongArray words = new AtomicLongArray(REGISTRATION_STEPS + Limits.MAX_FIRMS);
+  private final AtomicLongArray words = new AtomicLongArray(LAST_KEY_STEP + 1);
 
   private final int[] undoIndexes = new int[MAX_CHANGES_PER_CONTROL];
   private final long[] undoValues = new long[MAX_CHANGES_PER_CONTROL];
@@ -179,7 +181,7 @@ public final class VenueControls {
     return words.get(firm * FIRM_WORDS + DISCONNECT_TIMEOUT);
   }
 
-  /** Returns the last step that registered the firm, or 0 if none follows the loaded snapshot. */
+  /** Returns the last step that registered the firm, or 0 if a loaded snapshot lacks it. */
   public long getRegistrationStep(int firm) {
     return words.get(REGISTRATION_STEPS + firm);
   }
@@ -342,7 +344,7 @@ public final class VenueControls {
   long computeHash() {
     long hash = band.computeHash();
     for (int index = findNextWord(0); index < STORED_WORDS; index = findNextWord(index + 1)) {
-      if (index < FIRM_ORIGINS || index >= LANE_OWNERS) {
+      if (index < FIRM_ORIGINS || (index >= LANE_OWNERS && index < REGISTRATION_STEPS)) {
         hash = ((hash ^ hash >>> 29) + index + 1) * 0x9E3779B97F4A7C15L + words.get(index);
       }
     }
@@ -445,10 +447,13 @@ public final class VenueControls {
     if (timeoutNanos < 0) {
       return ResultCode.INVALID_QUANTITY;
     }
-    if (operand == ControlStep.WRITES_RECORDS && getFirstRecordStep(getLane(firm)) == 0) {
+    boolean isKept =
+        operand == ControlStep.KEEPS_REGISTRATION && getProtocolVersion() > ProtocolVersions.FIRST;
+    boolean writesRecords = isKept || operand == ControlStep.WRITES_RECORDS;
+    if (writesRecords && getFirstRecordStep(getLane(firm)) == 0) {
       setWord(FIRST_RECORD_STEPS + getLane(firm), step);
     }
-    if (timeoutNanos > 0) {
+    if (timeoutNanos > 0 && !isKept) {
       setWord(REGISTRATION_STEPS + firm, step);
     }
     return setWord(firm * FIRM_WORDS + DISCONNECT_TIMEOUT, timeoutNanos);

@@ -30,7 +30,8 @@ public enum ControlKind {
   SET_VENUE_LIMIT(9),
   /**
    * Sets the firm's disconnect timeout to the target field, in ns. 0 ends the registration. The
-   * quantity field is 0 or {@link ControlStep#WRITES_RECORDS}.
+   * quantity field is 0, {@link ControlStep#WRITES_RECORDS} or {@link
+   * ControlStep#KEEPS_REGISTRATION}.
    */
   SET_CANCEL_ON_DISCONNECT(10),
   /**

@@ -17,6 +17,12 @@ public record ControlStep(ControlKind kind, int firm, int operand, long value) {
   /** The operand of the fence of a session that may write gateway records. */
   public static final int WRITES_RECORDS = 1;
 
+  /**
+   * The operand of such a fence if it repeats the logged timeout, and does not restart it. It needs
+   * protocol version 2.
+   */
+  public static final int KEEPS_REGISTRATION = 2;
+
   /** A version step can stop every process, so no step of other random fields may be one. */
   public static final long VERSION_MARKER = 0x4E56_5241_5645_5253L;
 

@@ -1,22 +1,21 @@
 package dev.novara.sequencer;
 
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.messages.PollReport;
 import dev.novara.consensus.session.ExitReportSender;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.SessionRecordReader;
 import dev.novara.protocol.net.Credentials;
-import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
-import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.control.PollReporter;
 import dev.novara.sequencer.round.ResponderFiles;
-import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NoOpIdleStrategy;
@@ -35,29 +34,36 @@ public final class ExitMonitor implements Agent {
   private static final long MIN_POLL_NANOS = 1_000_000;
 
   private final ExitDetector detector;
-  private final Network network;
-  private final ExitReportSender sender;
+  private final List<Link> links;
   private final PollReporter pollReporter;
   private final long pollNanos;
+
+  /** The connections with one sequencer's key. */
+  private record Link(Network network, ExitReportSender sender) {}
 
   private ExitMonitor(
       ClusterConfig config,
       int[] sequencersBySeat,
       ControlBlock control,
       SessionRecordReader records,
-      Network network) {
+      List<Network> networks) {
     var settings = ConsensusSettings.from(config);
     detector =
         new ExitDetector(
             control, seat -> config.getCountersPath("sequencer" + sequencersBySeat[seat]));
-    this.network = network;
-    sender = new ExitReportSender(settings, network, SystemNanoClock.INSTANCE);
+    links =
+        networks.stream()
+            .map(
+                network ->
+                    new Link(
+                        network, new ExitReportSender(settings, network, SystemNanoClock.INSTANCE)))
+            .toList();
     pollReporter =
         new PollReporter(
             records::readRecord,
             control.getSettings(),
             control.getGeneration(),
-            sender::sendPollReport,
+            this::sendPollReport,
             System.nanoTime());
     pollNanos =
         Math.max(
@@ -83,40 +89,39 @@ public final class ExitMonitor implements Agent {
     if (config.getGuardSlot(guardIndex) > 0 || localIndexes.length == config.sequencers().size()) {
       return;
     }
-    Credentials credentials;
-    try {
-      credentials =
-          KeyDirectory.open(config.keyDirectory())
-              .loadCredentials(Principal.ofSequencer(localIndexes[0]));
-    } catch (NovaraException exception) {
-      System.getLogger(ExitMonitor.class.getName())
-          .log(
-              Level.WARNING,
-              "failover to another host will be slower, and only a sequencer reports this host's polling firms: "
-                  + exception.getMessage());
+    List<Credentials> keys = MonitorKeys.loadCredentials(config.keyDirectory(), localIndexes);
+    if (keys.isEmpty()) {
       return;
     }
+
     ControlBlock control =
         resources
             .add(ResponderFiles.openLanes(config, guard.host(), guard.laneDirectory()))
             .getControl();
     SessionRecordReader records =
         resources.add(new SessionRecordReader(guard.laneDirectory(), config.venue().laneCount()));
-    Network network = resources.add(new TcpNetwork(credentials.toMonitor(), TcpSettings.MONITOR));
+    List<Network> networks = new ArrayList<>();
+    for (Credentials credentials : keys) {
+      networks.add(resources.add(new TcpNetwork(credentials, TcpSettings.MONITOR)));
+    }
     resources
         .add(new AgentThreads())
         .startWithShortSlice(
-            new ExitMonitor(config, localIndexes, control, records, network),
+            new ExitMonitor(config, localIndexes, control, records, networks),
             NoOpIdleStrategy.INSTANCE);
   }
 
   @Override
   public int doWork() {
-    network.poll(sender, pollNanos);
-    sender.doWork();
+    // Only the last poll waits, so that all queued reports leave first.
+    for (int index = 0; index < links.size(); index++) {
+      Link link = links.get(index);
+      link.network.poll(link.sender, index == links.size() - 1 ? pollNanos : 0);
+      link.sender.doWork();
+    }
     int exitedEpoch = detector.pollExitedEpoch();
-    if (exitedEpoch != 0) {
-      sender.reportExit(exitedEpoch);
+    for (int index = 0; exitedEpoch != 0 && index < links.size(); index++) {
+      links.get(index).sender.reportExit(exitedEpoch);
     }
     pollReporter.poll(System.nanoTime());
     return 0;
@@ -130,5 +135,12 @@ public final class ExitMonitor implements Agent {
   @Override
   public String roleName() {
     return "exit-monitor";
+  }
+
+  /** The sequencers discard the copies. */
+  private void sendPollReport(PollReport report) {
+    for (int index = 0; index < links.size(); index++) {
+      links.get(index).sender.sendPollReport(report);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.novara.simulator;
 
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressEndpoint;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
@@ -25,10 +26,11 @@ final class GatewayService extends Service {
   /** What a client sends. */
   sealed interface Command {}
 
-  record Bind(long clientId, long token, long timeoutNanos, boolean writesRecords)
+  /** {@code writerMode} is null for a session that writes no gateway records. */
+  record Bind(long clientId, long token, long timeoutNanos, @Nullable BindMode writerMode)
       implements Command {
     Bind(long clientId, long token, long timeoutNanos) {
-      this(clientId, token, timeoutNanos, false);
+      this(clientId, token, timeoutNanos, null);
     }
   }
 
@@ -61,6 +63,10 @@ final class GatewayService extends Service {
     final Queue<Notice> notices = new ArrayDeque<>();
     private final int firm;
     private @Nullable IngressSession session;
+
+    /** The last session that was bound, which reserves the firm. */
+    private @Nullable IngressSession boundSession;
+
     private long timeoutNanos;
 
     private Connection(int firm) {
@@ -69,6 +75,7 @@ final class GatewayService extends Service {
 
     @Override
     public void onBound(long token, long fenceStep) {
+      boundSession = session;
       notices.add(new Bound(token, fenceStep));
     }
 
@@ -188,9 +195,14 @@ final class GatewayService extends Service {
       case Bind bind -> {
         connection.timeoutNanos = bind.timeoutNanos;
         connection.session =
-            bind.writesRecords
+            bind.writerMode != null
                 ? endpoint.bindWriter(
-                    connection.firm, bind.clientId, bind.token, bind.timeoutNanos, connection)
+                    connection.firm,
+                    bind.clientId,
+                    bind.token,
+                    bind.timeoutNanos,
+                    bind.writerMode,
+                    connection)
                 : endpoint.bind(
                     connection.firm, bind.clientId, bind.token, bind.timeoutNanos, connection);
       }
@@ -207,6 +219,9 @@ final class GatewayService extends Service {
       case Close _ -> {
         if (session != null) {
           session.close();
+        }
+        if (connection.boundSession != null) {
+          connection.boundSession.close();
         }
         return false;
       }

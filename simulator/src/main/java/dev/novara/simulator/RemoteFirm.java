@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.UnbindCause;
@@ -128,7 +129,7 @@ final class RemoteFirm {
     if (connection == null) {
       connection = getGateway().connect(firm);
       noticeNanos = nowNanos;
-      connection.commands.add(new Bind(clientId, 0, getTimeoutNanos(), records != null));
+      connection.commands.add(createBind(0));
     }
     Connection current = connection;
     for (Notice notice; (notice = current.notices.peek()) != null && tryHandle(current, notice); ) {
@@ -178,7 +179,7 @@ final class RemoteFirm {
           closeConnection();
           gatewayIndex = (gatewayIndex + 1) % gateways.size();
         } else {
-          current.commands.add(new Bind(clientId, challenge, getTimeoutNanos(), records != null));
+          current.commands.add(createBind(challenge));
         }
       }
       case Response(long result, long detail) ->
@@ -235,6 +236,11 @@ final class RemoteFirm {
       history.addRequest(input, getTimeoutNanos());
       current.commands.add(new Request(token, input, random.nextInt(8) == 0 ? 1000 : 0));
     }
+  }
+
+  private Bind createBind(long challenge) {
+    return new Bind(
+        clientId, challenge, getTimeoutNanos(), records == null ? null : BindMode.SET_TIMEOUT);
   }
 
   private void closeConnection() {

@@ -2,7 +2,6 @@ package dev.novara.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -47,6 +46,40 @@ class DisconnectRebuildTest {
       scenario.runMillis(TIMEOUT_MILLIS * 5 / 8);
 
       assertThat(cluster.finalLog.countOpenOrders(0)).isZero();
+    }
+  }
+
+  @Test
+  void cancelThatARebuildDiscardsDoesNotRestartTheTimeout() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      Cluster cluster = scenario.cluster;
+      restOrderAndDisconnect(scenario);
+      SequencerService active = scenario.getActive();
+      SequencerService standby = scenario.getStandby();
+      standby.disable();
+      scenario.runMillis(TIMEOUT_MILLIS - 1);
+
+      // The cancel reaches no replica, and the standby starts too late to have measured the
+      // silence.
+      long lastStep = active.getAppliedStep();
+      cluster.replicas.forEach(replica -> replica.setPaused(true));
+      cluster.waitUntil("the cancel is applied", () -> active.getAppliedStep() == lastStep + 2);
+      scenario.runMillis(2);
+      active.setPaused(true);
+      cluster.replicas.forEach(Service::kill);
+      cluster.replicas.forEach(replica -> replica.setPaused(false));
+      standby.enable();
+      cluster.waitUntil("the standby leads", standby::isServing);
+      active.setPaused(false);
+      cluster.waitUntil(
+          "the book is rebuilt", () -> scenario.getCount(Coverage.Event.BOOK_REBUILDS) > 0);
+      scenario.runMillis(10);
+      assertThat(cluster.finalLog.countOpenOrders(0)).as("orders before the failover").isPositive();
+
+      standby.disable();
+      scenario.runMillis(TIMEOUT_MILLIS / 4);
+
+      assertThat(cluster.finalLog.countOpenOrders(0)).as("resting orders").isZero();
     }
   }
 
@@ -119,9 +152,6 @@ class DisconnectRebuildTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a snapshot does not show which firms had a session in the steps that it skips",
-      failure = "resting orders")
   void snapshotWithNewStepsOfOtherFirmsDoesNotRestartTheTimeout() {
     assertSnapshotDoesNotRestartTheTimeout(true);
   }

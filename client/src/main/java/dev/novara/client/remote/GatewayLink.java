@@ -5,6 +5,7 @@ import dev.novara.client.remote.codec.HeartbeatEncoder;
 import dev.novara.client.remote.codec.LogoutDecoder;
 import dev.novara.client.remote.codec.UnbindEncoder;
 import dev.novara.client.remote.codec.UnboundDecoder;
+import dev.novara.protocol.ingress.IngressTiming;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.channels.SelectionKey;
@@ -25,6 +26,8 @@ final class GatewayLink {
 
   private final String name;
   private final Supplier<CompletableFuture<GatewayConnection>> connector;
+  private final long disconnectTimeoutNanos;
+  private final long heartbeatIntervalNanos;
   private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
   private @Nullable CompletableFuture<GatewayConnection> attempt;
   private @Nullable GatewayConnection connection;
@@ -42,7 +45,17 @@ final class GatewayLink {
   private boolean isProbePending;
   private long probeNanos;
 
-  GatewayLink(String name, Supplier<CompletableFuture<GatewayConnection>> connector) {
+  GatewayLink(
+      String name,
+      Supplier<CompletableFuture<GatewayConnection>> connector,
+      long disconnectTimeoutNanos) {
+    this.disconnectTimeoutNanos = disconnectTimeoutNanos;
+    heartbeatIntervalNanos =
+        disconnectTimeoutNanos == 0
+            ? STANDBY_HEARTBEAT_NANOS
+            : Math.min(
+                STANDBY_HEARTBEAT_NANOS,
+                disconnectTimeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT);
     this.name = name;
     this.connector = connector;
     attempt = connector.get();
@@ -97,13 +110,31 @@ final class GatewayLink {
           isUnbinding &= reader.getTemplateId() != UnboundDecoder.TEMPLATE_ID;
         }
       } while (read(current, nowNanos));
-      if (nowNanos - lastSendNanos > STANDBY_HEARTBEAT_NANOS) {
-        sendHeartbeat(current, nowNanos);
-      }
+      appendStandbyHeartbeat(current, nowNanos);
       checkSilence(nowNanos);
       current.writer().writeTo(current.stream());
     } catch (IOException exception) {
       fail(exception, nowNanos);
+    }
+  }
+
+  /** Sends the heartbeat of a connection that has no bind, if it is due. It reads nothing. */
+  void sendStandbyHeartbeat(long nowNanos) {
+    GatewayConnection current = connection;
+    try {
+      if (current != null) {
+        appendStandbyHeartbeat(current, nowNanos);
+        current.writer().writeTo(current.stream());
+      }
+    } catch (IOException exception) {
+      fail(exception, nowNanos);
+    }
+  }
+
+  /** It counts as a poll, in case the gateway of the bind reaches no sequencer. */
+  private void appendStandbyHeartbeat(GatewayConnection current, long nowNanos) {
+    if (nowNanos - lastSendNanos >= heartbeatIntervalNanos) {
+      sendHeartbeat(current, nowNanos);
     }
   }
 
@@ -125,7 +156,7 @@ final class GatewayLink {
 
   /** Appends a heartbeat, which the gateway answers at once. */
   void sendHeartbeat(GatewayConnection current, long nowNanos) {
-    current.writer().append(heartbeat);
+    current.writer().append(heartbeat).disconnectTimeoutNanos(disconnectTimeoutNanos);
     lastSendNanos = nowNanos;
     if (!isProbePending) {
       isProbePending = true;

@@ -74,6 +74,11 @@ public final class MessageReader {
     return decoder;
   }
 
+  /** Returns false if the current message is of an earlier version, which had fewer fields. */
+  public boolean hasFieldsOf(MessageDecoderFlyweight decoder) {
+    return blockLength >= decoder.sbeBlockLength();
+  }
+
   public void consumeMessage() {
     offset += HEADER_BYTES + blockLength;
   }

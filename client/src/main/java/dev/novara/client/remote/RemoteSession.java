@@ -92,7 +92,10 @@ public final class RemoteSession {
                 disconnectTimeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT);
     links =
         IntStream.range(0, names.size())
-            .mapToObj(index -> new GatewayLink(names.get(index), () -> connector.apply(index)))
+            .mapToObj(
+                index ->
+                    new GatewayLink(
+                        names.get(index), () -> connector.apply(index), disconnectTimeoutNanos))
             .toArray(GatewayLink[]::new);
     // The firms spread over the gateways.
     linkIndex = firm % links.length;
@@ -179,8 +182,17 @@ public final class RemoteSession {
     }
   }
 
-  /** Tells the gateway that the program runs, if that is due. */
+  /** Tells the gateways that the program runs, if that is due. */
   public void sendHeartbeatIfDue(long nowNanos) {
+    sendBindHeartbeatIfDue(nowNanos);
+    for (int index = 0; index < links.length; index++) {
+      if (connection == null || index != linkIndex) {
+        links[index].sendStandbyHeartbeat(nowNanos);
+      }
+    }
+  }
+
+  private void sendBindHeartbeatIfDue(long nowNanos) {
     GatewayLink link = links[linkIndex];
     if (connection != null && nowNanos - link.getLastSendNanos() >= heartbeatIntervalNanos) {
       link.sendHeartbeat(connection, nowNanos);
@@ -267,7 +279,7 @@ public final class RemoteSession {
   private void pollBind(GatewayConnection current, GatewayLink link, long nowNanos)
       throws IOException {
     // Slow or failing callbacks must not look like a silent program.
-    sendHeartbeatIfDue(nowNanos);
+    sendBindHeartbeatIfDue(nowNanos);
     MessageReader reader = current.reader();
     boolean hasInput = reader.hasMessage() || link.read(current, nowNanos);
     for (; connection != null && reader.hasMessage(); reader.consumeMessage()) {

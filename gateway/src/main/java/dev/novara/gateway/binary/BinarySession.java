@@ -13,6 +13,7 @@ import dev.novara.client.remote.codec.UnboundCause;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.ingress.IngressSession;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +46,12 @@ final class BinarySession {
   private final MutableDirectBuffer requestRecords;
   private final long finalityBoundNanos;
   private final RequestDecoder request = new RequestDecoder();
+  private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
   private @Nullable Binding binding;
+
+  /** A session that has ended with its epoch or link. It reserves the firm for the next bind. */
+  private @Nullable IngressSession lostSession;
+
   private @Nullable CompletableFuture<OpenOrders> orderQuery;
   private @Nullable String closeReason;
   private long disconnectTimeoutNanos;
@@ -182,8 +188,18 @@ final class BinarySession {
     unansweredCount -= count;
   }
 
+  void keepReservation(IngressSession session) {
+    endReservation();
+    lostSession = session;
+  }
+
   void unbind(UnboundCause cause, long challenge) {
     endBinding();
+    if (cause != UnboundCause.CHALLENGE
+        && cause != UnboundCause.EPOCH_ENDED
+        && cause != UnboundCause.LINK_LOST) {
+      endReservation();
+    }
     output.appendUnbound(cause, challenge);
     schedulePoll();
   }
@@ -206,9 +222,10 @@ final class BinarySession {
     sendStagedRequests();
     schedulePoll();
     switch (templateId) {
-      case HeartbeatDecoder.TEMPLATE_ID -> isHeartbeatDue = true;
+      case HeartbeatDecoder.TEMPLATE_ID -> receiveHeartbeat();
       case BindDecoder.TEMPLATE_ID -> startBinding(reader.decode(new BindDecoder()), nowNanos);
       case UnbindDecoder.TEMPLATE_ID -> {
+        endReservation();
         // Otherwise an Unbound is on its way, which serves as the answer.
         if (binding != null) {
           unbind(UnboundCause.REQUESTED, 0);
@@ -216,6 +233,17 @@ final class BinarySession {
       }
       case OrderQueryDecoder.TEMPLATE_ID -> startOrderQuery(reader.decode(new OrderQueryDecoder()));
       default -> throw new ProtocolException("unexpected templateId " + templateId);
+    }
+  }
+
+  private void receiveHeartbeat() throws ProtocolException {
+    isHeartbeatDue = true;
+    if (binding == null && reader.hasFieldsOf(heartbeat)) {
+      long timeoutNanos = reader.decode(heartbeat).disconnectTimeoutNanos();
+      if (timeoutNanos < 0) {
+        throw new ProtocolException("disconnectTimeoutNanos must not be negative");
+      }
+      disconnectTimeoutNanos = timeoutNanos;
     }
   }
 
@@ -279,6 +307,13 @@ final class BinarySession {
     unansweredCount = 0;
   }
 
+  private void endReservation() {
+    if (lostSession != null) {
+      lostSession.close();
+    }
+    lostSession = null;
+  }
+
   private void startOrderQuery(OrderQueryDecoder message) throws ProtocolException {
     if (orderQuery != null) {
       throw new ProtocolException("a second OrderQuery must follow OrderQueryEnd");
@@ -315,6 +350,7 @@ final class BinarySession {
     if (closeReason == null) {
       closeReason = reason;
       endBinding();
+      endReservation();
       if (orderQuery != null) {
         orderQuery.cancel(false);
         orderQuery = null;

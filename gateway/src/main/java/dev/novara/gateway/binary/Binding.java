@@ -127,6 +127,13 @@ final class Binding implements IngressSession.Listener {
           owner.logOut(true, "disconnectTimeoutNanos must be 0, or at least the finality bound");
       case TOO_MANY_REQUESTS ->
           owner.logOut(false, "over " + IngressMessages.MAX_OPEN_REQUESTS + " unanswered requests");
+      case EPOCH_ENDED, LINK_LOST -> {
+        if (ingress != null && token != 0) {
+          owner.keepReservation(ingress);
+          ingress = null;
+        }
+        owner.unbind(UnboundCause.valueOf(cause.name()), 0);
+      }
       default -> owner.unbind(UnboundCause.valueOf(cause.name()), newChallenge);
     }
   }

@@ -64,7 +64,7 @@ final class SessionOutput {
   }
 
   void appendHeartbeat() {
-    writer.append(heartbeat);
+    writer.append(heartbeat).disconnectTimeoutNanos(0);
   }
 
   void appendEpoch(int index, EpochHistory.Entry entry) {

@@ -64,7 +64,7 @@ public final class FirmCache implements Store.FinalState {
   /** The step of the first queued entry, or 0 if it is unknown. */
   private long firstQueuedStep;
 
-  private long bindCount;
+  private long otherBindStep;
 
   /** When this process applied the last commit that accepted a Logon, or null. */
   private @Nullable Long logonNanos;
@@ -81,9 +81,11 @@ public final class FirmCache implements Store.FinalState {
     return summary.commitCount;
   }
 
-  /** Returns the count of the firm's binds that this process has read. */
-  public long getBindCount() {
-    return bindCount;
+  /**
+   * Returns the last bind of a program other than a FIX gateway that this process has read, or 0.
+   */
+  public long getOtherBindStep() {
+    return otherBindStep;
   }
 
   /**
@@ -192,7 +194,10 @@ public final class FirmCache implements Store.FinalState {
       summary.disconnectTimeoutNanos = step.disconnectTimeoutNanos;
       if (!summary.isRegistrationEnding) {
         summary.isBoundForFix = false;
-        bindCount++;
+        if (!step.isGatewayBind) {
+          otherBindStep = step.step;
+          step.disconnectTimeoutNanos = 0;
+        }
       }
       summary.isRegistrationEnding = false;
     } else if (step.cancelCause == CancelCause.CANCEL_ON_DISCONNECT) {

@@ -1,5 +1,6 @@
 package dev.novara.gateway.link;
 
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressEndpoint;
 
 /** A link on the thread of its endpoint, which its owner polls. */
@@ -22,10 +23,10 @@ public final class EndpointFirmLink implements FirmLink {
 
   @Override
   public FirmBinding bind(
-      int firm, long clientId, long timeoutNanos, FirmBinding.Listener listener) {
+      int firm, long clientId, long timeoutNanos, BindMode mode, FirmBinding.Listener listener) {
     return new SessionBinding(
         (token, sessionListener) ->
-            endpoint.bindWriter(firm, clientId, token, timeoutNanos, sessionListener),
+            endpoint.bindWriter(firm, clientId, token, timeoutNanos, mode, sessionListener),
         listener);
   }
 

@@ -27,7 +27,10 @@ public interface FirmBinding {
    */
   void sendRequest(byte[] record, long header, long id, long targetId, long priceQuantity);
 
-  /** Lets another client bind the firm. No callback follows. */
+  /**
+   * Lets another client bind the firm. It is needed after {@code onUnbound} too. No callback
+   * follows.
+   */
   void close();
 
   /** Is called only while the link or its endpoint is polled. */

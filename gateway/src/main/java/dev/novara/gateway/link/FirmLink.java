@@ -1,5 +1,7 @@
 package dev.novara.gateway.link;
 
+import dev.novara.protocol.ingress.BindMode;
+
 /** Lets a gateway trade as a firm, and write that firm's gateway records. One thread uses it. */
 public interface FirmLink {
   /** Calls the listeners without blocking, and returns a work count. */
@@ -12,10 +14,12 @@ public interface FirmLink {
    * Starts a binding, and answers the sequencer's challenge. A later poll calls {@code onBound} or
    * {@code onUnbound}.
    *
-   * @param timeoutNanos the timeout of cancel on disconnect, or 0 to end the firm's registration
+   * @param timeoutNanos the timeout of cancel on disconnect, or 0 to end the firm's registration.
+   *     If {@code mode} keeps the registration, it is the logged one as far as the caller knows.
    */
-  FirmBinding bind(int firm, long clientId, long timeoutNanos, FirmBinding.Listener listener);
+  FirmBinding bind(
+      int firm, long clientId, long timeoutNanos, BindMode mode, FirmBinding.Listener listener);
 
-  /** Reports the firm as live for a tenth of {@code timeoutNanos} from now. */
+  /** Keeps a registration with {@code timeoutNanos} alive for a tenth of that time from now. */
   void markLive(int firm, long timeoutNanos);
 }

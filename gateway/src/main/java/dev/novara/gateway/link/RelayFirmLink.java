@@ -2,6 +2,7 @@ package dev.novara.gateway.link;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
 import dev.novara.protocol.ingress.IngressShards;
@@ -39,7 +40,7 @@ public final class RelayFirmLink implements FirmLink {
 
   @Override
   public FirmBinding bind(
-      int firm, long clientId, long timeoutNanos, FirmBinding.Listener listener) {
+      int firm, long clientId, long timeoutNanos, BindMode mode, FirmBinding.Listener listener) {
     ShardPort port = getPort(firm);
     return new SessionBinding(
         (token, sessionListener) -> {
@@ -47,7 +48,7 @@ public final class RelayFirmLink implements FirmLink {
           port.tasks.addTask(
               () ->
                   relay.session =
-                      port.endpoint.bindWriter(firm, clientId, token, timeoutNanos, relay));
+                      port.endpoint.bindWriter(firm, clientId, token, timeoutNanos, mode, relay));
           return relay;
         },
         listener);

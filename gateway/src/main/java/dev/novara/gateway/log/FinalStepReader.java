@@ -105,6 +105,7 @@ public class FinalStepReader implements FeedListener {
     }
     if (kind == ControlKind.SET_CANCEL_ON_DISCONNECT) {
       step.disconnectTimeoutNanos = feedStep.getTargetOrderId();
+      step.isGatewayBind = feedStep.getQuantity() != 0;
     }
     step.isOrderResting = feedStep.getResultCode() == ResultCode.RESTING;
     step.cancelCause =

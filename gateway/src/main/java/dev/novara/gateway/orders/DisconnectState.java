@@ -4,13 +4,14 @@ import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One firm's cancel on disconnect. See docs/cancel-on-disconnect.md. */
 public final class DisconnectState {
   /**
-   * How long the gateway may be stopped before the venue cancels on disconnect. The nanosecond
-   * distinguishes the registrations of FIX sessions from other programs'.
+   * How long the gateway may be stopped before the venue cancels on disconnect. By the nanosecond,
+   * release 0.6.0 and the steps that it has stored tell a FIX session's registration from others.
    */
   public static final Duration TIMEOUT = Duration.ofSeconds(3).plusNanos(1);
 
@@ -39,6 +40,11 @@ public final class DisconnectState {
 
   private boolean hasSession;
   private boolean isBinding = true;
+
+  /**
+   * Whether the waiting Logon has only an earlier session's registration, whose timeout has run.
+   */
+  private boolean needsRenewal;
 
   /** The timeout of the last final bind. */
   private long boundTimeoutNanos;
@@ -72,6 +78,7 @@ public final class DisconnectState {
 
   public void setRequested(@Nullable Boolean isRequested) {
     this.isRequested = isRequested;
+    needsRenewal = Boolean.TRUE.equals(isRequested) && !(hasSession && sessionFlag.getValue() != 0);
     if (Boolean.FALSE.equals(isRequested) && sessionFlag.getValue() != 0) {
       // While the venue commits nothing, the Logon times out instead of being accepted.
       awaitCommit(() -> {});
@@ -80,6 +87,7 @@ public final class DisconnectState {
 
   public void startSession(boolean cancelsOnDisconnect) {
     isRequested = null;
+    needsRenewal = false;
     hasSession = true;
     inheritedTimeoutNanos = 0;
     if (cancelsOnDisconnect) {
@@ -101,29 +109,42 @@ public final class DisconnectState {
     return cancelsOnDisconnect;
   }
 
-  /** Returns whether the venue must not cancel by the timeout now. */
-  public boolean isLive() {
-    return !pendingRequests.hasDisconnectCancel()
-        && (Boolean.TRUE.equals(isRequested)
-            || (hasSession && (sessionFlag.getValue() != 0 || boundTimeoutNanos != 0)));
+  /** Passes on the timeout of each registration that the venue must not cancel now. */
+  public void reportLiveness(LongConsumer timeoutConsumer) {
+    if (pendingRequests.hasDisconnectCancel()) {
+      return;
+    }
+    boolean isRegistering = needsRegistration();
+    if (isRegistering) {
+      timeoutConsumer.accept(TIMEOUT.toNanos());
+    }
+    if (hasSession && !isRegistering && boundTimeoutNanos != 0) {
+      timeoutConsumer.accept(boundTimeoutNanos);
+    }
   }
 
-  /** Returns the timeout with which the firm must be bound, if the log has {@code loggedNanos}. */
-  public long selectTimeoutNanos(long loggedNanos) {
-    if (inheritedTimeoutNanos == UNKNOWN || pendingRequests.hasDisconnectCancel()) {
-      // The venue cancels by itself if the gateway cannot.
-      return loggedNanos;
-    }
-    boolean needsRegistration = Boolean.TRUE.equals(isRequested) || sessionFlag.getValue() != 0;
-    return needsRegistration ? TIMEOUT.toNanos() : inheritedTimeoutNanos;
+  /** Returns whether a bind must log {@link #selectTimeoutNanos} before the firm's next request. */
+  public boolean needsChange() {
+    // While a cancel is pending, the venue cancels by itself if the gateway cannot.
+    return !pendingRequests.hasDisconnectCancel()
+        && (needsRenewal || selectTimeoutNanos() != boundTimeoutNanos);
+  }
+
+  /** Returns the timeout that the log must have. A binding must have been confirmed. */
+  public long selectTimeoutNanos() {
+    return needsRegistration() ? TIMEOUT.toNanos() : inheritedTimeoutNanos;
   }
 
   public void startBinding() {
     isBinding = true;
   }
 
-  /** Records a final bind with {@code timeoutNanos}, after the steps through its fence. */
-  public void confirmBinding(long timeoutNanos) {
+  /**
+   * Records a final bind, after the steps through its fence. If it {@code isChange}, it has logged
+   * {@code timeoutNanos}, and otherwise kept it.
+   */
+  public void confirmBinding(long timeoutNanos, boolean isChange) {
+    needsRenewal &= !(isChange && timeoutNanos == TIMEOUT.toNanos());
     boundTimeoutNanos = timeoutNanos;
     isBinding = false;
     if (inheritedTimeoutNanos == UNKNOWN) {
@@ -132,9 +153,9 @@ public final class DisconnectState {
       boolean isCancelDue =
           !isCancelObsolete()
               && (sessionFlag.getValue() != 0 || pendingRequests.hasDisconnectCancel());
-      inheritedTimeoutNanos = isSessionTimeout(timeoutNanos) && isCancelDue ? 0 : timeoutNanos;
+      inheritedTimeoutNanos = isCancelDue ? 0 : timeoutNanos;
     }
-    if (hasSession && sessionFlag.getValue() != 0) {
+    if (hasSession && sessionFlag.getValue() != 0 && timeoutNanos != 0) {
       obsoleteCancelFlag.setValue(0);
     }
   }
@@ -147,6 +168,7 @@ public final class DisconnectState {
     return isRequested
         ? pendingRequests.hasDisconnectCancel()
             || isBinding
+            || needsRenewal
             || boundTimeoutNanos != TIMEOUT.toNanos()
         : commitAction != null;
   }
@@ -154,6 +176,10 @@ public final class DisconnectState {
   /** Returns whether a Logon that turns it off has not yet taken effect. */
   public boolean isTurningOff() {
     return commitAction != null;
+  }
+
+  private boolean needsRegistration() {
+    return Boolean.TRUE.equals(isRequested) || sessionFlag.getValue() != 0;
   }
 
   private void awaitCommit(Runnable action) {

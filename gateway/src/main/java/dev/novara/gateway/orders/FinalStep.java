@@ -27,8 +27,14 @@ public final class FinalStep {
   /** Whether the step's own order rests at its end. */
   public boolean isOrderResting;
 
-  /** The timeout of cancel on disconnect that the step sets, 0 if it ends one, or else -1. */
+  /**
+   * The timeout of cancel on disconnect that the step sets, 0 if it ends one, or else -1. In a
+   * firm's queue, another program's bind has 0, because it ends the registration of a FIX session.
+   */
   public long disconnectTimeoutNanos = -1;
+
+  /** Whether the step is the fence of a FIX gateway's bind. */
+  public transient boolean isGatewayBind;
 
   /** The operator's or the venue's control that the step is, or null. */
   public @Nullable ControlKind control;

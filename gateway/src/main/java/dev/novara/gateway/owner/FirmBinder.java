@@ -3,6 +3,7 @@ package dev.novara.gateway.owner;
 import dev.novara.gateway.cache.CacheFollower;
 import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.link.FirmLink;
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.UnbindCause;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -37,19 +38,20 @@ final class FirmBinder {
   private State state = State.UNBOUND;
   private @Nullable FirmBinding binding;
 
-  /** The binding that the current attempt replaces. It keeps other programs away until then. */
-  private @Nullable FirmBinding previousBinding;
+  /** The last binding that was bound. It reserves the firm until the next one is. */
+  private @Nullable FirmBinding reservingBinding;
 
   private @Nullable String failure;
   private long attemptIndex;
+  private BindMode mode = BindMode.IF_UNUSED;
   private long timeoutNanos;
   private int fenceEpoch;
   private long fenceStep;
   private long retryNanos;
   private long unboundNanos;
 
-  /** The highest count of the firm's binds that this binder's attempts explain. */
-  private long maxBindCount = Integer.MAX_VALUE;
+  /** The last fence that the cache has passed. */
+  private long passedFenceStep = Long.MAX_VALUE;
 
   FirmBinder(
       int firm,
@@ -75,13 +77,18 @@ final class FirmBinder {
 
   /** Returns why the firm must not be bound again, or null. */
   @Nullable String findFailure() {
-    return failure == null && follower.getFirm(firm).getBindCount() > maxBindCount
+    return failure == null && follower.getFirm(firm).getOtherBindStep() > passedFenceStep
         ? "another program has bound the firm"
         : failure;
   }
 
+  /** Returns the timeout that the log had when the cache passed the binding's fence. */
   long getTimeoutNanos() {
     return timeoutNanos;
+  }
+
+  boolean hasChangedTimeout() {
+    return mode == BindMode.CHANGE_TIMEOUT;
   }
 
   long getFenceStep() {
@@ -97,7 +104,7 @@ final class FirmBinder {
     return state == State.BOUND ? 0 : clock.nanoTime() - unboundNanos;
   }
 
-  /** A bind changes the registration, so it needs a cache that would show a takeover. */
+  /** With a cache that is behind, a binding would hold the firm without serving it. */
   boolean canBind() {
     return (state == State.UNBOUND || state == State.BOUND)
         && clock.nanoTime() - retryNanos >= 0
@@ -106,12 +113,11 @@ final class FirmBinder {
   }
 
   /** Starts a bind, which replaces any current one. */
-  void bindFirm(long newTimeoutNanos) {
+  void bindFirm(BindMode newMode, long newTimeoutNanos) {
     setState(State.BINDING);
+    mode = newMode;
     timeoutNanos = newTimeoutNanos;
-    maxBindCount++;
-    previousBinding = binding;
-    binding = link.bind(firm, clientId, timeoutNanos, new Attempt(++attemptIndex));
+    binding = link.bind(firm, clientId, timeoutNanos, mode, new Attempt(++attemptIndex));
   }
 
   /** Returns true once for each binding, when the cache has reached its fence. */
@@ -123,22 +129,25 @@ final class FirmBinder {
       return false;
     }
     setState(State.BOUND);
-    maxBindCount = follower.getFirm(firm).getBindCount();
+    passedFenceStep = fenceStep;
+    if (mode.keepsRegistration()) {
+      timeoutNanos = follower.getFirm(firm).getDisconnectTimeoutNanos();
+    }
     return true;
   }
 
   void close() {
-    closePreviousBinding();
-    if (binding != null) {
+    if (binding != null && !binding.equals(reservingBinding)) {
       binding.close();
     }
+    replaceReservingBinding(null);
   }
 
-  private void closePreviousBinding() {
-    if (previousBinding != null) {
-      previousBinding.close();
+  private void replaceReservingBinding(@Nullable FirmBinding newBinding) {
+    if (reservingBinding != null) {
+      reservingBinding.close();
     }
-    previousBinding = null;
+    reservingBinding = newBinding;
   }
 
   private void setState(State newState) {
@@ -150,12 +159,8 @@ final class FirmBinder {
 
   private void handleUnbind(UnbindCause cause) {
     setState(State.UNBOUND);
-    closePreviousBinding();
     binding = null;
     retryNanos = clock.nanoTime() + RETRY_NANOS;
-    if (cause == UnbindCause.FIRM_IN_USE || cause == UnbindCause.NO_SEQUENCER) {
-      maxBindCount--;
-    }
     if (cause.isPermanent()
         || cause == UnbindCause.REPLACED
         || (cause == UnbindCause.FIRM_IN_USE && getUnboundNanos() > IN_USE_TIMEOUT_NANOS)) {
@@ -174,7 +179,7 @@ final class FirmBinder {
     public void onBound(int epoch, long step) {
       if (index == attemptIndex) {
         setState(State.FENCED);
-        closePreviousBinding();
+        replaceReservingBinding(binding);
         fenceEpoch = epoch;
         fenceStep = step;
       }

@@ -4,16 +4,22 @@ import dev.novara.gateway.cache.CacheFollower;
 import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.orders.DisconnectState;
 import dev.novara.gateway.session.FixSession;
+import dev.novara.gateway.session.LogonValidator;
+import dev.novara.gateway.session.SessionStore;
 import dev.novara.gateway.store.Commit;
 import dev.novara.gateway.store.CommitCodec;
+import dev.novara.gateway.store.Store;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.ingress.BindMode;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -51,6 +57,9 @@ final class FirmOwner {
 
   /** What the connections have delivered before the session could take it. */
   private final Queue<Consumer<FixSession>> waitingInput = new ArrayDeque<>();
+
+  /** The Logons that have arrived before the first binding. */
+  private final Map<Connection, Logon> firstLogons = new HashMap<>();
 
   private @Nullable LoadedFirm state;
   private @Nullable CompletableFuture<Long> timeoutQuery;
@@ -107,6 +116,9 @@ final class FirmOwner {
   void connect(Connection connection, Logon logon) {
     connections.add(connection);
     readingConnections.add(connection);
+    if (state == null) {
+      firstLogons.put(connection, logon);
+    }
     passInput(session -> session.connect(connection, logon));
   }
 
@@ -116,6 +128,7 @@ final class FirmOwner {
 
   void endInput(Connection connection, String reason) {
     readingConnections.remove(connection);
+    firstLogons.remove(connection);
     passInput(session -> session.endInput(connection, reason));
   }
 
@@ -175,9 +188,8 @@ final class FirmOwner {
     long nowNanos = context.clock().nanoTime();
     if (state != null && isSessionStarted) {
       state.firm.session.checkTimers();
-      if (state.firm.disconnectState.isLive()) {
-        context.link().markLive(firm, DisconnectState.TIMEOUT.toNanos());
-      }
+      state.firm.disconnectState.reportLiveness(
+          timeoutNanos -> context.link().markLive(firm, timeoutNanos));
     }
     boolean hasOpenConnection = readingConnections.stream().anyMatch(Connection::isOpen);
     if (hasOpenConnection || (binder.findBinding() != null && follower.isCurrent())) {
@@ -234,7 +246,8 @@ final class FirmOwner {
       hasWork = true;
     }
     hasWork |= session.sendBacklog();
-    boolean isReady = binding != null && !isRecovering && !needsOtherTimeout();
+    boolean isReady =
+        binding != null && !isRecovering && !loaded.firm.disconnectState.needsChange();
     if (!isRecovering
         && loaded.firm.pendingRequests.hasDisconnectCancel()
         && loaded.firm.disconnectState.isCancelObsolete()) {
@@ -259,7 +272,8 @@ final class FirmOwner {
 
   private void endRecovery(LoadedFirm loaded) {
     isRecovering = false;
-    loaded.firm.disconnectState.confirmBinding(binder.getTimeoutNanos());
+    loaded.firm.disconnectState.confirmBinding(
+        binder.getTimeoutNanos(), binder.hasChangedTimeout());
     loaded.sender.resolveOpenRequests();
     if (!isSessionStarted) {
       loaded.firm.endRecovery();
@@ -269,23 +283,39 @@ final class FirmOwner {
     }
   }
 
+  /** The registration changes only from within a binding, which shows all that has preceded it. */
   private void updateBinding() {
-    boolean needsBind =
-        binder.findBinding() == null
-            || (state != null
-                && !isRecovering
-                && !state.sender.hasUnansweredRequest()
-                && needsOtherTimeout());
-    if (needsBind && binder.canBind() && findLoggedTimeoutNanos() >= 0) {
-      binder.bindFirm(selectTimeoutNanos());
-      if (state != null) {
-        state.firm.disconnectState.startBinding();
+    if (!binder.canBind()) {
+      return;
+    }
+    if (binder.findBinding() == null) {
+      long loggedNanos = findLoggedTimeoutNanos();
+      if (loggedNanos >= 0) {
+        startBinding(mayTakeOver() ? BindMode.TAKE_OVER : BindMode.IF_UNUSED, loggedNanos);
       }
+    } else if (state != null
+        && !isRecovering
+        && !state.sender.hasUnansweredRequest()
+        && state.firm.disconnectState.needsChange()) {
+      startBinding(BindMode.CHANGE_TIMEOUT, state.firm.disconnectState.selectTimeoutNanos());
     }
   }
 
-  private boolean needsOtherTimeout() {
-    return selectTimeoutNanos() != binder.getTimeoutNanos();
+  private void startBinding(BindMode mode, long timeoutNanos) {
+    binder.bindFirm(mode, timeoutNanos);
+    if (state != null) {
+      state.firm.disconnectState.startBinding();
+    }
+  }
+
+  /** Only a new Logon that is valid by the cache ends a session at a silent gateway. */
+  private boolean mayTakeOver() {
+    if (state != null) {
+      return false;
+    }
+    var sessionStore = new SessionStore(new Store(follower.getFirm(firm)));
+    return firstLogons.values().stream()
+        .anyMatch(logon -> LogonValidator.isValid(logon.message(), sessionStore));
   }
 
   /** Returns -1 until the replicas have told a timeout that precedes the cache's first step. */
@@ -298,11 +328,5 @@ final class FirmOwner {
       timeoutQuery = context.log().findDisconnectTimeout(firm);
     }
     return timeoutQuery.state() == Future.State.SUCCESS ? timeoutQuery.resultNow() : -1;
-  }
-
-  /** The first bind changes no registration, because the Logon may be invalid. */
-  private long selectTimeoutNanos() {
-    long loggedNanos = findLoggedTimeoutNanos();
-    return state == null ? loggedNanos : state.firm.disconnectState.selectTimeoutNanos(loggedNanos);
   }
 }

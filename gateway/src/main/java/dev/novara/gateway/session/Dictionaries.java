@@ -53,6 +53,13 @@ public final class Dictionaries {
     return parseXml(xml);
   }
 
+  /** Returns the standard dictionary, with the settings of a session. */
+  static DataDictionary loadForValidation() {
+    DataDictionary dictionary = parseXml(readXml());
+    dictionary.setCheckUserDefinedFields(false);
+    return dictionary;
+  }
+
   /** QuickFIX/J would look a plain name up in the working directory first. */
   public static String getStandardUrl() {
     return Objects.requireNonNull(DataDictionary.class.getResource(RESOURCE_NAME), RESOURCE_NAME)

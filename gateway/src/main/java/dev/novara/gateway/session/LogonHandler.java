@@ -15,9 +15,7 @@ import quickfix.Session;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.NextExpectedMsgSeqNum;
-import quickfix.field.PossDupFlag;
 import quickfix.field.ResetSeqNumFlag;
-import quickfix.field.TestMessageIndicator;
 
 /** Holds a firm's Logon until the listener is ready for it, and then accepts or refuses it. */
 final class LogonHandler {
@@ -36,6 +34,7 @@ final class LogonHandler {
   /** Later messages wait behind it. */
   private @Nullable Logon heldLogon;
 
+  private boolean isHeldLogonValid;
   private long logonNanos;
   private boolean isLogonWithinSession;
 
@@ -75,7 +74,11 @@ final class LogonHandler {
     heldLogon = logon;
     logonNanos = clock.nanoTime();
     isLogonWithinSession = session.isLoggedOn();
-    listener.prepareLogon(logon);
+    // An invalid Logon does not wait, and changes no registration.
+    isHeldLogonValid = LogonValidator.isValid(logon.message(), store);
+    if (isHeldLogonValid) {
+      listener.prepareLogon(logon);
+    }
   }
 
   /**
@@ -100,11 +103,7 @@ final class LogonHandler {
     Logon logon = Objects.requireNonNull(heldLogon);
     boolean isTimedOut = getLogonAgeNanos() >= LOGON_TIMEOUT_NANOS;
     String refusal = isTimedOut ? listener.findLogonRefusal() : null;
-    // An invalid Logon does not wait, and so changes no registration.
-    if (!isAbandoned
-        && refusal == null
-        && !hasInvalidNumbers(logon.message())
-        && !listener.isLogonReady()) {
+    if (!isAbandoned && refusal == null && isHeldLogonValid && !listener.isLogonReady()) {
       return false;
     }
     engine.callSession(
@@ -162,39 +161,13 @@ final class LogonHandler {
     }
   }
 
-  /** Returns whether {@link #receiveLogon} would now refuse {@code logon} for its numbers. */
-  private boolean hasInvalidNumbers(Message logon) {
-    return findLogonError(logon) != null
-        || (!isSet(logon, ResetSeqNumFlag.FIELD)
-            && !isSet(logon.getHeader(), PossDupFlag.FIELD)
-            && parseNumber(logon.getHeader(), MsgSeqNum.FIELD) < store.getNextTargetMsgSeqNum());
-  }
-
-  private @Nullable String findLogonError(Message logon) {
-    boolean isReset = isSet(logon, ResetSeqNumFlag.FIELD);
-    int replyNumber = isReset ? 1 : store.getNextSenderMsgSeqNum();
-    int heartbeatSeconds = parseNumber(logon, HeartBtInt.FIELD);
-    if (heartbeatSeconds < 1 || heartbeatSeconds > HeartbeatTimer.MAX_INTERVAL_SECONDS) {
-      return "HeartBtInt(108) must be from 1 to " + HeartbeatTimer.MAX_INTERVAL_SECONDS;
-    } else if (isReset && parseNumber(logon.getHeader(), MsgSeqNum.FIELD) != 1) {
-      return "a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1";
-    } else if (!isReset && store.isResetRequired(parseNumber(logon.getHeader(), MsgSeqNum.FIELD))) {
-      return "the venue's log was restored: log on with ResetSeqNumFlag(141)=Y";
-    } else if (parseNumber(logon, NextExpectedMsgSeqNum.FIELD) > replyNumber) {
-      return "NextExpectedMsgSeqNum(789) must be at most " + replyNumber;
-    } else if (isSet(logon, TestMessageIndicator.FIELD)) {
-      return "TestMessageIndicator(464)=Y is not supported: the venue executes every order";
-    }
-    return null;
-  }
-
   private void receiveLogon(Message logon, Runnable resetHandler) throws Exception {
     int number = parseNumber(logon.getHeader(), MsgSeqNum.FIELD);
     boolean isReset = isSet(logon, ResetSeqNumFlag.FIELD);
     int expectedNumber = isReset ? 1 : store.getNextTargetMsgSeqNum();
     int replyNumber = isReset ? 1 : store.getNextSenderMsgSeqNum();
     int firmExpectedNumber = parseNumber(logon, NextExpectedMsgSeqNum.FIELD);
-    String error = findLogonError(logon);
+    String error = LogonValidator.findError(logon, store);
     if (error != null) {
       engine.refuseSession(error);
     } else if (!isReset && firmExpectedNumber > 0) {

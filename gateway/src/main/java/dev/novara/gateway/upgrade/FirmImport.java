@@ -9,6 +9,7 @@ import dev.novara.gateway.store.Json;
 import dev.novara.gateway.store.Key;
 import dev.novara.gateway.store.Table;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.UnbindCause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -138,7 +139,8 @@ final class FirmImport {
 
   private final class Attempt implements FirmBinding.Listener {
     final long writerId = context.idGenerator().getAsLong();
-    final FirmBinding binding = context.link().bind(firm, writerId, timeoutNanos, this);
+    final FirmBinding binding =
+        context.link().bind(firm, writerId, timeoutNanos, BindMode.TAKE_OVER, this);
     final Queue<byte[]> records = new ArrayDeque<>();
     final Queue<Iterator<Map.Entry<Key, byte[]>>> sources = new ArrayDeque<>();
     long fenceStep = Long.MAX_VALUE;
@@ -176,6 +178,7 @@ final class FirmImport {
             "cannot import firm %d of %s: its bind has ended with %s"
                 .formatted(firm, store.getDirectory(), cause.name().toLowerCase(Locale.ROOT)));
       }
+      binding.close();
       attempt = null;
       retryNanos = context.clock().nanoTime() + RETRY_NANOS;
     }

@@ -8,6 +8,7 @@ import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.link.FirmLink;
 import dev.novara.gateway.log.FinalLog;
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
@@ -17,6 +18,7 @@ import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.ingress.BindMode;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -60,11 +62,16 @@ final class ScratchVenue implements FirmLink {
 
   @Override
   public FirmBinding bind(
-      int firm, long clientId, long timeoutNanos, FirmBinding.Listener listener) {
+      int firm, long clientId, long timeoutNanos, BindMode mode, FirmBinding.Listener listener) {
     bindingCount++;
     steps.add(
         () -> {
-          logControl(firm, ControlKind.SET_CANCEL_ON_DISCONNECT, timeoutNanos);
+          logControl(
+              new ControlStep(
+                  ControlKind.SET_CANCEL_ON_DISCONNECT,
+                  firm,
+                  ControlStep.WRITES_RECORDS,
+                  timeoutNanos));
           listener.onBound(EPOCH, step);
         });
     return new Binding(firm, listener);
@@ -77,9 +84,9 @@ final class ScratchVenue implements FirmLink {
     return Objects.requireNonNull(feed);
   }
 
-  private void logControl(int firm, ControlKind kind, long value) {
-    long header = StepBatch.packHeader(firm, OrderType.CONTROL, 0);
-    logStep(FeedRecord.packStepHeader(header, ResultCode.ACCEPTED), 0, value, kind.getCode(), 0);
+  private void logControl(ControlStep control) {
+    long header = FeedRecord.packStepHeader(control.getHeader(), ResultCode.ACCEPTED);
+    logStep(header, 0, control.value(), control.getPriceQuantity(), 0);
   }
 
   private void logStep(long header, long id, long targetId, long priceQuantity, long detail) {

@@ -16,6 +16,7 @@ import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.ingress.BindMode;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -101,13 +102,13 @@ public final class ModelGateway implements FirmLink {
 
   @Override
   public FirmBinding bind(
-      int firm, long clientId, long timeoutNanos, FirmBinding.Listener listener) {
-    return venue.bind(this, firm, clientId, timeoutNanos, listener);
+      int firm, long clientId, long timeoutNanos, BindMode mode, FirmBinding.Listener listener) {
+    return venue.bind(this, firm, clientId, timeoutNanos, mode, listener);
   }
 
   @Override
   public void markLive(int firm, long timeoutNanos) {
-    venue.markLive(firm);
+    venue.markLive(firm, timeoutNanos);
   }
 
   static FeedRecord wrapRecord(long[] words) {
@@ -256,7 +257,7 @@ public final class ModelGateway implements FirmLink {
 
     private static boolean isFence(ModelBook.Request request) {
       return request.getType() == OrderType.CONTROL
-          && request.priceQuantity() == ControlKind.SET_CANCEL_ON_DISCONNECT.getCode();
+          && (int) request.priceQuantity() == ControlKind.SET_CANCEL_ON_DISCONNECT.getCode();
     }
 
     private static boolean isOrderOf(int firm, ModelBook.Request request) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.model.ModelBook.Request;
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Incarnations;
@@ -13,6 +14,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.UnbindCause;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -77,6 +79,7 @@ public final class ModelVenue {
   int finalStep;
 
   private final Map<Integer, Binding> bindingsByFirm = new TreeMap<>();
+  private final Map<Integer, Binding> reservationsByFirm = new HashMap<>();
   private final Map<Integer, Long> liveNanosByFirm = new HashMap<>();
 
   /** The index of the first step of the open block. */
@@ -181,7 +184,9 @@ public final class ModelVenue {
   /** Logs the bind of a binary client, which then closes its connection. */
   public void bindOtherProgram(int firm, long timeoutNanos) {
     endBinding(firm, UnbindCause.LINK_LOST);
-    addFence(firm, timeoutNanos);
+    reservationsByFirm.remove(firm);
+    liveNanosByFirm.put(firm, clock.nanoTime());
+    addControl(firm, ControlKind.SET_CANCEL_ON_DISCONNECT, timeoutNanos);
   }
 
   /** Ends the open block, makes the blocks through {@code maxStep} final, and sends what is due. */
@@ -197,6 +202,7 @@ public final class ModelVenue {
     for (Binding binding : bindingsByFirm.values()) {
       if (!binding.isConfirmed && binding.fenceStep <= finalStep) {
         binding.isConfirmed = true;
+        reservationsByFirm.put(binding.firm, binding);
         int epoch = lastEpoch;
         long step = finalStep;
         binding.sendCallback(
@@ -229,33 +235,42 @@ public final class ModelVenue {
       int firm,
       long clientId,
       long timeoutNanos,
+      BindMode mode,
       FirmBinding.Listener listener) {
     var binding = new Binding(gateway, firm, clientId, listener);
     gateway.sentMessages.add(
         () -> {
-          Binding holder = bindingsByFirm.get(firm);
+          Binding session = bindingsByFirm.get(firm);
+          Binding holder = session == null ? reservationsByFirm.get(firm) : session;
           if (!hasSequencer) {
             binding.end(UnbindCause.NO_SEQUENCER);
+          } else if (mode == BindMode.CHANGE_TIMEOUT
+              && (session == null || session.clientId != clientId)) {
+            binding.end(UnbindCause.SESSION_ENDED);
           } else if (holder != null
               && holder.clientId != clientId
-              && clock.nanoTime() - holder.gateway.cycleNanos < SILENCE_NANOS) {
+              && (mode == BindMode.IF_UNUSED
+                  || clock.nanoTime() - holder.gateway.cycleNanos < SILENCE_NANOS)) {
             binding.end(UnbindCause.FIRM_IN_USE);
           } else {
             endBinding(firm, UnbindCause.REPLACED);
             bindingsByFirm.put(firm, binding);
-            addFence(firm, timeoutNanos);
+            addFence(firm, timeoutNanos, mode);
             binding.fenceStep = steps.size();
           }
         });
     return binding;
   }
 
-  void markLive(int firm) {
-    liveNanosByFirm.put(firm, clock.nanoTime());
+  void markLive(int firm, long timeoutNanos) {
+    if (timeoutNanos == getTimeoutNanos(firm)) {
+      liveNanosByFirm.put(firm, clock.nanoTime());
+    }
   }
 
   /** Ends the bindings of a gateway whose link has closed. */
   public void closeLink(ModelGateway gateway) {
+    reservationsByFirm.values().removeIf(binding -> binding.gateway.equals(gateway));
     for (Binding binding : List.copyOf(bindingsByFirm.values())) {
       if (binding.gateway.equals(gateway)) {
         endBinding(binding.firm, UnbindCause.LINK_LOST);
@@ -263,9 +278,15 @@ public final class ModelVenue {
     }
   }
 
-  private void addFence(int firm, long timeoutNanos) {
-    markLive(firm);
-    addControl(firm, ControlKind.SET_CANCEL_ON_DISCONNECT, timeoutNanos);
+  private void addFence(int firm, long timeoutNanos, BindMode mode) {
+    ControlKind kind = ControlKind.SET_CANCEL_ON_DISCONNECT;
+    var control =
+        new ControlStep(kind, firm, ControlStep.KEEPS_REGISTRATION, getTimeoutNanos(firm));
+    if (!mode.keepsRegistration()) {
+      liveNanosByFirm.put(firm, clock.nanoTime());
+      control = new ControlStep(kind, firm, ControlStep.WRITES_RECORDS, timeoutNanos);
+    }
+    addStep(new Request(control.getHeader(), 0, control.value(), control.getPriceQuantity()));
   }
 
   private void cancelSilentFirms() {
@@ -373,7 +394,11 @@ public final class ModelVenue {
     @Override
     public void close() {
       isClosed = true;
-      gateway.sentMessages.add(() -> bindingsByFirm.remove(firm, this));
+      gateway.sentMessages.add(
+          () -> {
+            bindingsByFirm.remove(firm, this);
+            reservationsByFirm.remove(firm, this);
+          });
     }
 
     void end(UnbindCause cause) {

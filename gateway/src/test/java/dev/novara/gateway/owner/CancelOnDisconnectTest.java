@@ -322,18 +322,153 @@ final class CancelOnDisconnectTest {
     assertThat(venue.countOrders(firm.number)).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {" 108=0", " 34=2 141=Y", " 789=9", " 52=20200101-00:00:00", " 98=9"})
+  void refusedLogonsDoNotPostponeAnotherProgramsCancel(String fields) {
+    takeOverFirm(Duration.ofSeconds(2).toNanos());
+
+    for (int count = 0; count < 3; count++) {
+      firm.connect(simulation.gateways[0], " 7001=Y" + fields);
+      simulation.runFor(700);
+      assertThat(firm.isConnected()).isFalse();
+    }
+
+    assertThat(venue.countOrders(firm.number)).as("resting orders").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" 108=0", " 52=20200101-00:00:00"})
+  void aRefusedLogonChangesAnotherProgramsTimeoutAtNoTime(String fields) {
+    takeOverFirm(HOUR_NANOS);
+
+    firm.connect(simulation.gateways[0], " 7001=Y" + fields);
+
+    for (int count = 0; count < 100; count++) {
+      simulation.tick();
+      assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(HOUR_NANOS);
+    }
+    simulation.expectReports(firm, "35=5");
+  }
+
+  @Test
+  void aLogonAtAGatewayWithAStaleCacheCancelsTheLostSessionsOrders() {
+    simulation.logOn(firm, 1, "");
+    firm.disconnect();
+    simulation.runFor(100);
+    simulation.gateways[1].isFeedStalled = true;
+    enterFirstOrder();
+    simulation.restartGateway(0);
+
+    firm.connect(simulation.gateways[1], " 7001=Y");
+    simulation.runFor(100);
+    simulation.gateways[1].isFeedStalled = false;
+    simulation.runFor(100);
+
+    assertThat(venue.countOrders(firm.number)).isZero();
+  }
+
+  @Test
+  void aGatewayThatReturnsBeforeItsFeedRegistersNoLaterSessionsOrders() {
+    enterFirstOrder();
+    simulation.isPaused[0] = true;
+    simulation.gateways[0].isFeedStalled = true;
+    venue.closeLink(simulation.gateways[0]);
+    SimulatedFirm successor = simulation.createFirm(firm.number);
+    simulation.logOn(successor, 1, " 141=Y");
+    simulation.runFor(100);
+    successor.send(ORDER + "11=b");
+    simulation.runFor(100);
+    successor.disconnect();
+    simulation.runFor(100);
+
+    simulation.isPaused[0] = false;
+    simulation.runFor(100);
+    simulation.gateways[0].isFeedStalled = false;
+    simulation.runFor(4000);
+
+    assertThat(firm.isConnected()).isFalse();
+    assertThat(venue.countOrders(firm.number)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " 141=Y"})
+  void aLogonThatWaitsAtAnotherGatewayDoesNotGetTheFirmAtAFailover(String fields) {
+    enterFirstOrder();
+    simulation.createFirm(firm.number).connect(simulation.gateways[1], fields);
+
+    for (int count = 0; count < 12; count++) {
+      simulation.runFor(50 + count);
+      venue.failOver(Integer.MAX_VALUE);
+    }
+
+    simulation.exchange(firm, "35=H 11=a 54=2", "150=I 39=0");
+  }
+
+  @Test
+  void aRefusedLogonDoesNotEndTheSessionOfASilentGateway() {
+    simulation.logOn(simulation.createFirm(2), 1, "");
+    enterFirstOrder();
+    simulation.createFirm(firm.number).connect(simulation.gateways[1], "");
+
+    simulation.isPaused[0] = true;
+    simulation.runFor(300);
+    simulation.isPaused[0] = false;
+
+    simulation.exchange(firm, "35=H 11=a 54=2", "150=I 39=0");
+  }
+
+  @Test
+  void aLogonKeepsTheOrdersOfAProgramWithTheTimeoutOfASession() {
+    enterFirstOrder();
+    simulation.restartGateway(0);
+    takeOverFirm(TIMEOUT_NANOS);
+
+    simulation.logOn(firm, 1, "");
+    simulation.runFor(4000);
+
+    assertThat(venue.countOrders(firm.number)).isEqualTo(2);
+  }
+
+  @Test
+  void aLogonRestartsTheTimeoutOfTheRegistrationThatItFinds() {
+    takeOverFirm(TIMEOUT_NANOS);
+    simulation.runFor(2950);
+
+    simulation.logOn(firm, 0, " 7001=Y");
+    simulation.isPaused[0] = true;
+    simulation.runFor(2900);
+
+    assertThat(venue.countOrders(firm.number)).isOne();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "a Logon is checked after a bind, which restarts the timeout",
+      value = "no step of the log shows whether the firm has received a Logon's reply",
       failure = "resting orders")
-  void refusedLogonsDoNotPostponeAnotherProgramsCancel() {
-    takeOverFirm(Duration.ofSeconds(2).toNanos());
-    for (int count = 0; count < 4; count++) {
-      firm.connect(simulation.gateways[0], " 108=0");
-      simulation.expectReports(firm, "35=5");
-      simulation.runFor(1000);
-    }
-    assertThat(venue.countOrders(firm.number)).as("resting orders").isZero();
+  void aLossJustAfterTheReplyToALogonThatTurnsItOffKeepsTheOrders() {
+    enterFirstOrder();
+    firm.resetNumbers("");
+    simulation.runUntil(firm::isLoggedOn);
+
+    simulation.restartGateway(0);
+    simulation.runFor(4000);
+
+    assertThat(venue.countOrders(firm.number)).as("resting orders").isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no step of the log shows whether the firm has received a Logon's reply",
+      failure = "resting orders")
+  void aLossJustBeforeTheReplyToAValidLogonKeepsAnotherProgramsTimeout() {
+    takeOverFirm(HOUR_NANOS);
+    firm.connect(simulation.gateways[0], " 7001=Y");
+    simulation.runUntil(() -> venue.getTimeoutNanos(firm.number) == TIMEOUT_NANOS);
+
+    simulation.restartGateway(0);
+    simulation.runFor(4000);
+
+    assertThat(venue.countOrders(firm.number)).as("resting orders").isOne();
   }
 
   @Test

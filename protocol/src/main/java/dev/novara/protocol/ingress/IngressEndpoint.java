@@ -6,6 +6,7 @@ import static dev.novara.protocol.ingress.IngressMessages.getWord;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.block.GatewayRecords;
 import dev.novara.protocol.lane.EventWords;
@@ -17,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.ArrayListUtil;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * the one that serves the highest epoch. One thread uses it.
  */
 public final class IngressEndpoint {
+  private static final long[] NO_WORDS = {};
+
   private final Network network;
   private final NanoClock clock;
   private final IngressTiming timing;
@@ -35,9 +39,15 @@ public final class IngressEndpoint {
   /** Binds that found no sequencer. Their listeners are called in the next poll. */
   private final ArrayDeque<Session> refusedSessions = new ArrayDeque<>();
 
+  /** By firm, the session that was bound last, until it is closed. */
+  private final Int2ObjectHashMap<Session> reservations = new Int2ObjectHashMap<>();
+
+  private final LivenessTracker liveness;
+  private final LivenessTracker.PollConsumer pollSender = this::sendPoll;
+
+  /** The current report for the links of protocol version 1. */
   private final BitSet liveFirms = new BitSet(Limits.MAX_FIRMS);
-  private final long[] liveEndNanos = new long[Limits.MAX_FIRMS];
-  private final long[] reportWords = new long[IngressMessages.FIRM_SET_WORDS];
+
   private long lastSessionId;
   private long reportNanos;
 
@@ -50,6 +60,7 @@ public final class IngressEndpoint {
     this.clock = clock;
     this.timing = timing;
     reportNanos = clock.nanoTime();
+    liveness = new LivenessTracker(timing.getReportIntervalNanos(), reportNanos);
   }
 
   /**
@@ -62,6 +73,7 @@ public final class IngressEndpoint {
       refusedSessions.remove().end(UnbindCause.NO_SEQUENCER, 0);
     }
     long nowNanos = clock.nanoTime();
+    liveness.recordCycle(nowNanos);
     if (nowNanos - reportNanos >= timing.getReportIntervalNanos()) {
       sendReports(nowNanos);
     }
@@ -92,50 +104,63 @@ public final class IngressEndpoint {
    */
   public IngressSession bind(
       int firm, long clientId, long token, long timeoutNanos, IngressSession.Listener listener) {
-    return sendBind(IngressMessages.BIND, firm, clientId, token, timeoutNanos, listener);
+    return sendBind(firm, clientId, token, timeoutNanos, null, listener);
   }
 
   /**
    * As {@link #bind}, for a session that may write gateway records. None of its requests overtakes
-   * another.
+   * another. If {@code mode} keeps the registration, {@code timeoutNanos} must be the logged one as
+   * far as the caller knows, because a sequencer of protocol version 1 logs it.
    */
   public IngressSession bindWriter(
-      int firm, long clientId, long token, long timeoutNanos, IngressSession.Listener listener) {
-    return sendBind(IngressMessages.BIND_WRITER, firm, clientId, token, timeoutNanos, listener);
-  }
-
-  private IngressSession sendBind(
-      int type,
       int firm,
       long clientId,
       long token,
       long timeoutNanos,
+      BindMode mode,
+      IngressSession.Listener listener) {
+    return sendBind(firm, clientId, token, timeoutNanos, mode, listener);
+  }
+
+  /** {@code writerMode} is null for a session that writes no gateway records. */
+  private IngressSession sendBind(
+      int firm,
+      long clientId,
+      long token,
+      long timeoutNanos,
+      @Nullable BindMode writerMode,
       IngressSession.Listener listener) {
     if (firm < 0 || firm >= Limits.MAX_FIRMS) {
       throw new IllegalArgumentException("firm " + firm + " is not below " + Limits.MAX_FIRMS);
     }
     Link leader = findLeader();
-    var session = new Session(++lastSessionId, firm, leader, listener);
+    var session = new Session(++lastSessionId, firm, clientId, leader, listener);
     if (leader == null) {
       refusedSessions.add(session);
-    } else {
-      leader.sessions.put(session.id, session);
-      leader
-          .writer
-          .beginMessage(type, firm, session.id, 3 * Long.BYTES)
-          .putWord(token)
-          .putWord(clientId)
-          .putWord(timeoutNanos);
+      return session;
+    }
+
+    leader.sessions.put(session.id, session);
+    int type = writerMode == null ? IngressMessages.BIND : IngressMessages.BIND_WRITER;
+    BindMode sentMode = leader.isFirstVersion ? null : writerMode;
+    leader
+        .writer
+        .beginMessage(type, firm, session.id, (sentMode == null ? 3 : 4) * Long.BYTES)
+        .putWord(token)
+        .putWord(clientId)
+        .putWord(timeoutNanos);
+    if (sentMode != null) {
+      leader.writer.putWord(sentMode.getCode());
     }
     return session;
   }
 
-  /** Records a message of a client that has named {@code firm} with {@code timeoutNanos}. */
+  /**
+   * Records a message of a client that has named {@code firm} with {@code timeoutNanos}. It counts
+   * only for a registration with that timeout.
+   */
   public void markLive(int firm, long timeoutNanos) {
-    // The client can poll for one heartbeat interval after its last message.
-    long endNanos = clock.nanoTime() + timeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT;
-    liveEndNanos[firm] = endNanos;
-    liveFirms.set(firm);
+    liveness.markLive(firm, timeoutNanos, clock.nanoTime());
   }
 
   private @Nullable Link findLeader() {
@@ -151,28 +176,39 @@ public final class IngressEndpoint {
   private void sendReports(long nowNanos) {
     // The peer's messages wait in the socket during a pause of this thread.
     long elapsedNanos = Math.min(nowNanos - reportNanos, 2L * timing.getReportIntervalNanos());
-    boolean wasPaused = nowNanos - reportNanos > timing.getSilenceNanos();
     reportNanos = nowNanos;
-    int wordCount = 0;
-    for (int firm = -1; (firm = liveFirms.nextSetBit(firm + 1)) >= 0; ) {
-      long overdueNanos = nowNanos - liveEndNanos[firm];
-      if (!wasPaused || overdueNanos < timing.getSilenceNanos()) {
-        for (; wordCount <= firm / Long.SIZE; wordCount++) {
-          reportWords[wordCount] = 0;
-        }
-        reportWords[firm / Long.SIZE] |= 1L << firm;
-      }
-      liveFirms.set(firm, overdueNanos < 0);
-    }
+    liveFirms.clear();
+    liveness.reportPolls(nowNanos, pollSender);
+
     for (int index = 0; index < links.size(); index++) {
       Link link = links.get(index);
-      link.writer.beginMessage(IngressMessages.LIVE_FIRMS, 0, 0, wordCount * Long.BYTES);
-      for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-        link.writer.putWord(reportWords[wordIndex]);
+      long[] words = link.isFirstVersion ? liveFirms.toLongArray() : NO_WORDS;
+      link.writer.beginMessage(IngressMessages.LIVE_FIRMS, 0, 0, words.length * Long.BYTES);
+      for (long word : words) {
+        link.writer.putWord(word);
       }
+
       link.silentNanos += elapsedNanos;
       if (link.silentNanos > timing.getLinkTimeoutNanos()) {
         link.connection.close();
+      } else if (link.epoch != 0 && link.silentNanos > timing.getLeaderTimeoutNanos()) {
+        // The clients try another gateway. The next Status restores the epoch.
+        link.epoch = 0;
+        link.endSessions(UnbindCause.NO_SEQUENCER);
+      }
+    }
+  }
+
+  private void sendPoll(int firm, long timeoutNanos, long silentNanos) {
+    if (silentNanos < timing.getSilenceNanos()) {
+      liveFirms.set(firm);
+    }
+    for (int index = 0; index < links.size(); index++) {
+      Link link = links.get(index);
+      if (!link.isFirstVersion) {
+        link.writer
+            .beginRecords(IngressMessages.POLLS, 0, timeoutNanos, Long.BYTES)
+            .putWord(IngressMessages.packPoll(firm, silentNanos));
       }
     }
   }
@@ -181,6 +217,7 @@ public final class IngressEndpoint {
     @Override
     public void onConnected(Connection connection) {
       links.add(new Link(connection));
+      reservations.values().forEach(links.getLast()::sendReservation);
     }
 
     @Override
@@ -221,6 +258,7 @@ public final class IngressEndpoint {
 
   private final class Link implements IngressMessages.Handler {
     final Connection connection;
+    final boolean isFirstVersion;
     final LinkWriter writer = new LinkWriter();
     final Long2ObjectHashMap<Session> sessions = new Long2ObjectHashMap<>();
 
@@ -233,7 +271,24 @@ public final class IngressEndpoint {
 
     Link(Connection connection) {
       this.connection = connection;
+      isFirstVersion = connection.getCommonVersion() == ProtocolVersions.FIRST;
       writer.setConnection(connection);
+    }
+
+    void sendReservation(Session session) {
+      if (!isFirstVersion) {
+        writer
+            .beginMessage(IngressMessages.RESERVE, session.firm, session.id, 3 * Long.BYTES)
+            .putWord(session.clientId)
+            .putWord(session.boundToken)
+            .putWord(session.fenceStep);
+      }
+    }
+
+    void sendReservationEnd(Session session) {
+      if (!isFirstVersion) {
+        writer.beginMessage(IngressMessages.END_RESERVATION, session.firm, session.id, 0);
+      }
     }
 
     @Override
@@ -255,10 +310,8 @@ public final class IngressEndpoint {
         case IngressMessages.EVENTS -> session.onEvents(buffer, offset, length);
         case IngressMessages.RECORD_CREDIT ->
             session.listener.onRecordCredit((int) getWord(buffer, offset, 0));
-        case IngressMessages.BOUND -> {
-          session.fenceStep = getWord(buffer, offset, 1);
-          session.listener.onBound(getWord(buffer, offset, 0), session.fenceStep);
-        }
+        case IngressMessages.BOUND ->
+            session.onBound(getWord(buffer, offset, 0), getWord(buffer, offset, 1));
         default ->
             session.end(
                 UnbindCause.fromCode((int) getWord(buffer, offset, 0)), getWord(buffer, offset, 1));
@@ -287,7 +340,7 @@ public final class IngressEndpoint {
     void endSessions(UnbindCause cause) {
       for (Session session : new ArrayList<>(sessions.values())) {
         if (!session.isEnded) {
-          session.close();
+          session.release();
           session.listener.onUnbound(cause, 0);
         }
       }
@@ -295,12 +348,14 @@ public final class IngressEndpoint {
     }
   }
 
-  private static final class Session implements IngressSession {
+  private final class Session implements IngressSession {
     final long id;
     final int firm;
+    final long clientId;
     final @Nullable Link link;
     final Listener listener;
     boolean isEnded;
+    long boundToken;
     long fenceStep;
 
     /** A lower bound of the steps that are not final, or 0 if there is none. */
@@ -308,9 +363,10 @@ public final class IngressEndpoint {
 
     long lastOpenStep;
 
-    Session(long id, int firm, @Nullable Link link, Listener listener) {
+    Session(long id, int firm, long clientId, @Nullable Link link, Listener listener) {
       this.id = id;
       this.firm = firm;
+      this.clientId = clientId;
       this.link = link;
       this.listener = listener;
     }
@@ -347,6 +403,30 @@ public final class IngressEndpoint {
 
     @Override
     public void close() {
+      release();
+      if (equals(reservations.get(firm))) {
+        endReservation();
+      }
+    }
+
+    void onBound(long token, long step) {
+      boundToken = token;
+      fenceStep = step;
+      // The new reservation comes first, so that the firm is never without one.
+      links.forEach(other -> other.sendReservation(this));
+      Session previous = reservations.put(firm, this);
+      if (previous != null) {
+        links.forEach(other -> other.sendReservationEnd(previous));
+      }
+      listener.onBound(token, step);
+    }
+
+    private void endReservation() {
+      reservations.remove(firm);
+      links.forEach(other -> other.sendReservationEnd(this));
+    }
+
+    void release() {
       if (link != null && !isEnded) {
         link.sessions.remove(id);
         link.writer.beginMessage(IngressMessages.RELEASE, firm, id, 0);

@@ -27,7 +27,10 @@ public final class IngressMessages {
   /** Key: session id. */
   public static final int RELEASE = 3;
 
-  /** Body: one bit for each firm whose client has polled, up to the last word that is not 0. */
+  /**
+   * Body: one bit for each firm whose client has polled, up to the last word that is not 0. From
+   * protocol version 2 on it is empty, and follows the {@link #POLLS} of a report.
+   */
   public static final int LIVE_FIRMS = 4;
 
   /**
@@ -36,8 +39,20 @@ public final class IngressMessages {
    */
   public static final int RECORD = 5;
 
-  /** As {@link #BIND}, for a session that may write gateway records. */
+  /**
+   * As {@link #BIND}, for a session that may write gateway records. From protocol version 2 on, the
+   * code of a {@link BindMode} follows.
+   */
   public static final int BIND_WRITER = 6;
+
+  /** Key: the timeout that the clients have named. Body: words of {@link #packPoll}. */
+  public static final int POLLS = 7;
+
+  /** Key: session id. Body: client id, token, fence step. It goes to every sequencer. */
+  public static final int RESERVE = 8;
+
+  /** Key: the session id of a {@link #RESERVE}. */
+  public static final int END_RESERVATION = 9;
 
   /** Key: the epoch that the sender serves, or 0. Body: its final step. */
   public static final int STATUS = 16;
@@ -127,6 +142,23 @@ public final class IngressMessages {
     return (int) (requestHeader >>> Integer.SIZE) & Integer.MAX_VALUE;
   }
 
+  /** Returns a word of {@link #POLLS}, which has the silence in microseconds. */
+  public static long packPoll(int firm, long silentNanos) {
+    return silentNanos / 1000 << Short.SIZE | firm;
+  }
+
+  public static int unpackPollFirm(long poll) {
+    int firm = (int) poll & 0xFFFF;
+    if (firm >= Limits.MAX_FIRMS) {
+      throw new MalformedDataException("a poll names firm " + firm);
+    }
+    return firm;
+  }
+
+  public static long unpackPollSilentNanos(long poll) {
+    return (poll >>> Short.SIZE) * 1000;
+  }
+
   /** Returns a response's first word. */
   public static long packResult(long step, int resultCode) {
     return step << Byte.SIZE | resultCode;
@@ -143,9 +175,11 @@ public final class IngressMessages {
 
   private static boolean isValidLength(int type, int bodyBytes) {
     return switch (type) {
-      case BIND, BIND_WRITER -> bodyBytes == 3 * Long.BYTES;
+      case BIND, RESERVE -> bodyBytes == 3 * Long.BYTES;
+      case BIND_WRITER -> bodyBytes == 3 * Long.BYTES || bodyBytes == 4 * Long.BYTES;
+      case POLLS -> bodyBytes > 0 && bodyBytes % Long.BYTES == 0;
       case REQUESTS -> bodyBytes > 0 && bodyBytes % REQUEST_BYTES == 0;
-      case RELEASE -> bodyBytes == 0;
+      case RELEASE, END_RESERVATION -> bodyBytes == 0;
       case LIVE_FIRMS -> bodyBytes % Long.BYTES == 0 && bodyBytes <= FIRM_SET_WORDS * Long.BYTES;
       case RECORD -> bodyBytes > 0 && bodyBytes <= GatewayRecords.MAX_RECORD_BYTES;
       case STATUS, RECORD_CREDIT -> bodyBytes == Long.BYTES;

@@ -22,7 +22,10 @@ public interface IngressSession {
   /** Returns a final step through which the listener has all responses and events, or 0. */
   long getFinalStep();
 
-  /** Lets another client bind the firm. No callback follows. */
+  /**
+   * Lets another client bind the firm. No callback follows. A session that was bound reserves the
+   * firm for its client at every sequencer until this call, also after {@code onUnbound}.
+   */
   void close();
 
   /** Is called only within {@link IngressEndpoint#poll}. A buffer is valid during the call. */

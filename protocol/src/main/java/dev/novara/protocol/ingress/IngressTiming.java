@@ -25,6 +25,14 @@ public record IngressTiming(int boundNanos, int finalityBoundNanos, long electio
     return Math.max(electionTimeoutNanos / 2, 5L * getReportIntervalNanos() / 2);
   }
 
+  /**
+   * Returns the time without a message after which a gateway ends a sequencer's sessions. If that
+   * sequencer had failed, another would have reported a higher epoch by then.
+   */
+  public long getLeaderTimeoutNanos() {
+    return 4 * getSilenceNanos();
+  }
+
   /** Returns the time without a message after which the link is closed. */
   public long getLinkTimeoutNanos() {
     return 20 * getSilenceNanos();

@@ -28,7 +28,10 @@ public enum UnbindCause {
   /** The firm's lane is not a network lane of this shard. */
   NOT_A_NETWORK_FIRM(11),
   /** The disconnect timeout is neither 0 nor at least the finality bound. */
-  INVALID_TIMEOUT(12);
+  INVALID_TIMEOUT(12),
+
+  /** A bind with {@link BindMode#CHANGE_TIMEOUT} has arrived after the end of its session. */
+  SESSION_ENDED(13);
 
   private static final UnbindCause[] VALUES = values();
 

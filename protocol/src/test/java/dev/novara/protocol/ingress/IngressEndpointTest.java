@@ -1,15 +1,21 @@
 package dev.novara.protocol.ingress;
 
+import static dev.novara.protocol.ingress.IngressMessages.BIND_WRITER;
 import static dev.novara.protocol.ingress.IngressMessages.BOUND;
+import static dev.novara.protocol.ingress.IngressMessages.END_RESERVATION;
 import static dev.novara.protocol.ingress.IngressMessages.LIVE_FIRMS;
 import static dev.novara.protocol.ingress.IngressMessages.MAX_OPEN_REQUESTS;
+import static dev.novara.protocol.ingress.IngressMessages.POLLS;
+import static dev.novara.protocol.ingress.IngressMessages.RELEASE;
 import static dev.novara.protocol.ingress.IngressMessages.REQUESTS;
 import static dev.novara.protocol.ingress.IngressMessages.REQUEST_BYTES;
+import static dev.novara.protocol.ingress.IngressMessages.RESERVE;
 import static dev.novara.protocol.ingress.IngressMessages.RESPONSES;
 import static dev.novara.protocol.ingress.IngressMessages.STATUS;
 import static dev.novara.protocol.ingress.IngressMessages.packResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.ProtocolVersions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -76,6 +82,7 @@ class IngressEndpointTest {
 
   @Test
   void reportsAFirmForATenthOfItsTimeoutAndClosesASilentLink() {
+    var old = links.new Sequencer(ProtocolVersions.FIRST);
     bindSession();
     int intervalNanos = ScriptedLinks.TIMING.getReportIntervalNanos();
     endpoint.markLive(64, 25L * intervalNanos);
@@ -86,8 +93,10 @@ class IngressEndpointTest {
       endpoint.poll(0);
     }
     List<Integer> twoWords = List.of(LIVE_FIRMS, 16);
-    assertThat(first.messages)
-        .containsExactly(twoWords, twoWords, twoWords, List.of(LIVE_FIRMS, 0));
+    List<Integer> empty = List.of(LIVE_FIRMS, 0);
+    List<Integer> poll = List.of(POLLS, 8);
+    assertThat(old.messages).containsExactly(twoWords, twoWords, twoWords, empty);
+    assertThat(first.messages).containsExactly(poll, empty, poll, empty, poll, empty, empty);
 
     // A pause of the gateway itself is no silence of the sequencer.
     links.clock.advance(10 * ScriptedLinks.TIMING.getLinkTimeoutNanos());
@@ -97,7 +106,51 @@ class IngressEndpointTest {
       links.clock.advance(intervalNanos);
       endpoint.poll(0);
     }
-    assertThat(links.callbacks).endsWith("LINK_LOST");
+    assertThat(links.callbacks).containsExactly("bound 5", "NO_SEQUENCER");
+  }
+
+  @Test
+  void sequencerThatWasSilentGetsBindsAgainAfterItsNextStatus() {
+    bindSession();
+    while (endpoint.getLeaderEpoch() != 0) {
+      links.clock.advance(ScriptedLinks.TIMING.getReportIntervalNanos());
+      endpoint.poll(0);
+    }
+
+    first.sendMessage(STATUS, 1, 5);
+
+    assertThat(endpoint.getLeaderEpoch()).isOne();
+    first.close();
+    endpoint.bind(0, 1, TOKEN, 0, links);
+    endpoint.poll(0);
+    assertThat(links.callbacks).containsExactly("bound 5", "NO_SEQUENCER", "LINK_LOST");
+  }
+
+  @Test
+  void sendsASequencerOfVersion1NoModeAndNoReservation() {
+    var old = links.new Sequencer(ProtocolVersions.FIRST);
+    old.sendMessage(STATUS, 1, 0);
+
+    IngressSession session = endpoint.bindWriter(0, 1, TOKEN, 0, BindMode.TAKE_OVER, links);
+    old.sendMessage(BOUND, 1, TOKEN, 5);
+    session.close();
+    endpoint.flush();
+
+    assertThat(old.messages).containsExactly(List.of(BIND_WRITER, 24), List.of(RELEASE, 0));
+    assertThat(first.messages).containsExactly(List.of(RESERVE, 24), List.of(END_RESERVATION, 0));
+  }
+
+  @Test
+  void reportsALimitedCountOfTimeoutsForOneFirm() {
+    endpoint.poll(0);
+    for (long timeoutNanos = 1; timeoutNanos <= 1000; timeoutNanos++) {
+      endpoint.markLive(0, timeoutNanos);
+    }
+
+    links.clock.advance(ScriptedLinks.TIMING.getReportIntervalNanos());
+    endpoint.poll(0);
+
+    assertThat(first.messages).hasSize(LivenessTracker.MAX_TIMEOUTS_PER_FIRM + 1);
   }
 
   @Test
@@ -119,6 +172,7 @@ class IngressEndpointTest {
     first.sendMessage(STATUS, 1, 0);
     IngressSession session = endpoint.bind(0, 1, TOKEN, 0, links);
     first.sendMessage(BOUND, 1, TOKEN, 5);
+    endpoint.flush();
     return session;
   }
 }

@@ -1,5 +1,6 @@
 package dev.novara.protocol.ingress;
 
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import java.net.InetSocketAddress;
@@ -27,7 +28,14 @@ final class ScriptedLinks implements Network, IngressSession.Listener {
 
     boolean isClosed;
 
+    private final int version;
+
     Sequencer() {
+      this(ProtocolVersions.SECOND);
+    }
+
+    Sequencer(int version) {
+      this.version = version;
       events.add(handler -> handler.onConnected(this));
     }
 
@@ -38,6 +46,11 @@ final class ScriptedLinks implements Network, IngressSession.Listener {
 
     void sendMessage(int type, long key, long... body) {
       sendFrame(encodeMessage(type, key, body));
+    }
+
+    @Override
+    public int getCommonVersion() {
+      return version;
     }
 
     @Override

@@ -8,9 +8,11 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
+import dev.novara.sequencer.ingress.Fence;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.util.BitSet;
 import org.agrona.concurrent.status.AtomicCounter;
@@ -43,7 +45,7 @@ final class DisconnectMonitor {
   private final AtomicCounter cancelCounter;
 
   /**
-   * By firm: the time since it was last connected or unregistered, on this process's clock and
+   * By firm: the time since it was last connected or newly registered, on this process's clock and
    * without its own pauses. It is negative within the margin of a report.
    */
   private final long[] silentNanos = new long[Limits.MAX_FIRMS];
@@ -74,6 +76,10 @@ final class DisconnectMonitor {
 
   private EpochHistory finalHistory = EpochHistory.EMPTY;
   private boolean isRebuilding;
+
+  /** Whether the book had protocol version 2 at the last scan that was not during a rebuild. */
+  private boolean areRegistrationStepsStored;
+
   private boolean isIsolated;
   private long lastScanNanos;
 
@@ -167,20 +173,36 @@ final class DisconnectMonitor {
   }
 
   /**
-   * Submits the registration with which a network session starts. Returns false while another step
-   * of the venue is open, or the previous session's cancel is due.
+   * Submits the step with which a network session starts. Returns false while another step of the
+   * venue is open, or the previous session's cancel is due.
    */
-  boolean tryRegisterSession(
-      int firm,
-      int epoch,
-      long timeoutNanos,
-      int operand,
-      ControlSubmitter.CommitListener listener) {
+  boolean trySubmitFence(Fence fence) {
+    int firm = fence.getFirm();
     if (isCancelDue(firm)) {
       return false;
     }
+
+    long timeoutNanos =
+        fence.keepsRegistration()
+            ? controls.getDisconnectTimeoutNanos(firm)
+            : fence.getTimeoutNanos();
     gate.setRequestedTimeout(firm, timeoutNanos);
-    return trySubmitRegistration(firm, epoch, timeoutNanos, operand, listener);
+    ControlSubmitter.CommitListener listener =
+        (step, _) -> fence.setCommittedStep(step, timeoutNanos);
+    int operand = fence.writesRecords() ? ControlStep.WRITES_RECORDS : 0;
+    if (!fence.keepsRegistration()) {
+      return trySubmitRegistration(firm, fence.getEpoch(), timeoutNanos, operand, listener);
+    }
+
+    if (controls.getProtocolVersion() == ProtocolVersions.FIRST) {
+      // The book takes the step for a registration, so the standbys restart the timeout.
+      submissionEpochs[firm] = fence.getEpoch();
+    } else {
+      operand = ControlStep.KEEPS_REGISTRATION;
+    }
+    return submitter.trySubmit(
+        new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, firm, operand, timeoutNanos),
+        listener);
   }
 
   /** Forgets the steps of an epoch that has ended. */
@@ -203,9 +225,12 @@ final class DisconnectMonitor {
     this.isRebuilding = isRebuilding;
   }
 
-  /** Counts every firm's silence from now, as after a start. */
-  void restartSilence() {
-    for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
+  /**
+   * Takes the arrival of a snapshot with steps that the book has not applied. Under protocol
+   * version 1 it does not show their registrations, so every firm's silence counts from now.
+   */
+  void onSkippedSteps() {
+    for (int firm = 0; firm < Limits.MAX_FIRMS && !areRegistrationStepsStored; firm++) {
       restartSilence(firm);
     }
   }
@@ -236,6 +261,9 @@ final class DisconnectMonitor {
     long elapsedNanos = nowNanos - lastScanNanos;
     if (elapsedNanos >= scanIntervalNanos || elapsedNanos < 0) {
       lastScanNanos = nowNanos;
+      if (!isRebuilding) {
+        areRegistrationStepsStored = controls.getProtocolVersion() > ProtocolVersions.FIRST;
+      }
       for (int lane = 0; lane < lanes.length; lane++) {
         // When the whole host stops, the clients stop too: a long interval counts as a short one.
         scanLane(lane, Math.clamp(elapsedNanos, 0, 4 * scanIntervalNanos), epoch, finalStep);
@@ -275,9 +303,7 @@ final class DisconnectMonitor {
       if (!isIsolated) {
         silentNanos[firm] += wasJustConnected[firm] ? firstSilentNanos : elapsedNanos;
       }
-      if (!isRebuilding) {
-        wasRegistered[firm] = controls.getDisconnectTimeoutNanos(firm) != 0;
-      }
+      boolean isNewlyRegistered = !isRebuilding && pollRegistrationStart(firm);
       if (requestedNanos <= 0 || epoch == 0) {
         returningFirms.clear(firm);
       } else if (isNewRequest && silentNanos[firm] > LOCAL_MARGIN_SCANS * scanIntervalNanos) {
@@ -286,9 +312,7 @@ final class DisconnectMonitor {
       // The submitter of a step has seen the poll itself, and the step can follow a long stall.
       boolean isPollLogged = pollRegistrationStep(firm, finalStep) && !isOwnRegistration(firm);
       wasJustConnected[firm] =
-          !wasRegistered[firm]
-              || isPollLogged
-              || (hasClient && watch.record.isHeartbeatForFirm(firm));
+          isNewlyRegistered || isPollLogged || (hasClient && watch.record.isHeartbeatForFirm(firm));
       if (wasJustConnected[firm]) {
         silentNanos[firm] = Math.min(silentNanos[firm], 0);
       }
@@ -350,6 +374,19 @@ final class DisconnectMonitor {
       gate.setRequestedTimeout(firm, hasExpired ? 0 : requestedNanos);
     }
     return requestedNanos;
+  }
+
+  /**
+   * Returns whether {@code firm} has become registered. A registration that returns because its end
+   * was revoked is not new, and its silence continues.
+   */
+  private boolean pollRegistrationStart(int firm) {
+    boolean hadRegistration = wasRegistered[firm];
+    wasRegistered[firm] = controls.getDisconnectTimeoutNanos(firm) != 0;
+    long step = controls.getRegistrationStep(firm);
+    return wasRegistered[firm]
+        && !hadRegistration
+        && (step == 0 || step != registrationSteps[firm]);
   }
 
   /**

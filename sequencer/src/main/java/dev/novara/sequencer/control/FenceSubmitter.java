@@ -38,6 +38,10 @@ final class FenceSubmitter {
     return submitFence(epoch) + submitNoOp(epoch);
   }
 
+  void setRebuilding(boolean isRebuilding) {
+    exchange.setRebuilding(isRebuilding);
+  }
+
   private int submitNoOp(int epoch) {
     long requestCount = exchange.getRecords().getStepRequestCount();
     if (requestCount == servedStepRequestCount
@@ -52,7 +56,7 @@ final class FenceSubmitter {
   private int submitFence(int epoch) {
     Queue<Fence> fences = exchange.getFences();
     Fence fence = fences.peek();
-    if (fence == null || (fence.getEpoch() == epoch && !(submitter.isIdle() && trySubmit(fence)))) {
+    if (fence == null || (fence.getEpoch() == epoch && !trySubmit(fence))) {
       return 0;
     }
     fences.remove();
@@ -60,11 +64,6 @@ final class FenceSubmitter {
   }
 
   private boolean trySubmit(Fence fence) {
-    return disconnectMonitor.tryRegisterSession(
-        fence.getFirm(),
-        fence.getEpoch(),
-        fence.getTimeoutNanos(),
-        fence.writesRecords() ? ControlStep.WRITES_RECORDS : 0,
-        (step, _) -> fence.setCommittedStep(step));
+    return submitter.isIdle() && disconnectMonitor.trySubmitFence(fence);
   }
 }

@@ -92,6 +92,9 @@ public final class VenueController implements ControlHandler {
   /** Sets whether the book is before a final step that it had already applied. */
   public void setRebuilding(boolean isRebuilding) {
     disconnectMonitor.setRebuilding(isRebuilding);
+    if (fenceSubmitter != null) {
+      fenceSubmitter.setRebuilding(isRebuilding);
+    }
   }
 
   /** Sets the time that a step would have in the log, on which the price band's interval runs. */
@@ -99,9 +102,9 @@ public final class VenueController implements ControlHandler {
     logTimeMicros = timeMicros;
   }
 
-  /** Reports steps that the book gets only within a snapshot. Each can be any firm's session. */
+  /** Reports steps that the book gets only within a snapshot. */
   public void onSkippedSteps() {
-    disconnectMonitor.restartSilence();
+    disconnectMonitor.onSkippedSteps();
   }
 
   /** Sets whether other lane directories exist whose reports cannot reach this sequencer. */

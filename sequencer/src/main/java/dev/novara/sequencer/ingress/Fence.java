@@ -1,14 +1,21 @@
 package dev.novara.sequencer.ingress;
 
+import dev.novara.protocol.ingress.BindMode;
+
 /** The request for the step of one bind. It is applied in {@code epoch} or never. */
 public final class Fence {
   private final int epoch;
   private final int firm;
-  private final long timeoutNanos;
+  private final BindMode mode;
   private final boolean writesRecords;
+
+  /** The write of {@link #step} publishes it. */
+  private long timeoutNanos;
+
   private volatile long step = Long.MAX_VALUE;
 
-  Fence(int epoch, int firm, long timeoutNanos, boolean writesRecords) {
+  Fence(int epoch, int firm, long timeoutNanos, BindMode mode, boolean writesRecords) {
+    this.mode = mode;
     this.writesRecords = writesRecords;
     this.epoch = epoch;
     this.firm = firm;
@@ -28,11 +35,17 @@ public final class Fence {
     return timeoutNanos;
   }
 
+  /** Returns whether the step repeats the logged timeout instead of {@link #getTimeoutNanos}. */
+  public boolean keepsRegistration() {
+    return mode.keepsRegistration();
+  }
+
   public boolean writesRecords() {
     return writesRecords;
   }
 
-  public void setCommittedStep(long committedStep) {
+  public void setCommittedStep(long committedStep, long loggedTimeoutNanos) {
+    timeoutNanos = loggedTimeoutNanos;
     step = committedStep;
   }
 

@@ -1,10 +1,11 @@
 package dev.novara.sequencer.ingress;
 
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.UnbindCause;
 import org.jspecify.annotations.Nullable;
 
-/** What an ingress thread knows of one firm. It exists from the firm's first bind on. */
+/** What an ingress thread knows of one firm. It exists from its first bind or reservation on. */
 final class FirmSession {
   enum State {
     UNBOUND,
@@ -13,6 +14,13 @@ final class FirmSession {
     /** The bind waits until its fence is final. */
     FENCING,
     BOUND
+  }
+
+  /** A gateway's statement that its client has bound the firm, and has not released it. */
+  record Reservation(GatewayLink link, long sessionId, long clientId, int epoch, long fenceStep) {
+    boolean isOlderThan(Reservation other) {
+      return epoch == other.epoch ? fenceStep < other.fenceStep : epoch < other.epoch;
+    }
   }
 
   final int firm;
@@ -28,6 +36,10 @@ final class FirmSession {
   long clientId;
   long token;
   long timeoutNanos;
+  BindMode mode = BindMode.SET_TIMEOUT;
+
+  /** It outlasts the session's epoch, and standbys have it too. */
+  @Nullable Reservation reservation;
 
   /** Such a session also has at most one request in the lane. */
   boolean writesRecords;

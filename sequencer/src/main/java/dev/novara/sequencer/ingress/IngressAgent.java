@@ -7,6 +7,7 @@ import dev.novara.book.VenueControls;
 import dev.novara.consensus.EventLog;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.UnbindCause;
@@ -42,6 +43,7 @@ public final class IngressAgent implements Agent {
   private final Network network;
   private final IngressTiming timing;
   private final IngressExchange exchange;
+  private final VenueControls controls;
   private final NanoClock clock;
   private final EventLog eventLog;
   private final IngressCounters counters;
@@ -75,6 +77,7 @@ public final class IngressAgent implements Agent {
       EventLog eventLog) {
     this.shard = shard;
     this.exchange = exchange;
+    this.controls = controls;
     this.clock = clock;
     this.eventLog = eventLog;
     network = setup.networks().get(shard);
@@ -268,7 +271,7 @@ public final class IngressAgent implements Agent {
             shard, link.getGatewayIndex(), connection.getCloseReason());
       }
       link.onClosed(clock.nanoTime());
-      binder.unbindSessions(session -> link.equals(session.link), UnbindCause.LINK_LOST);
+      binder.onLinkClosed(link);
     }
 
     @Override
@@ -286,15 +289,46 @@ public final class IngressAgent implements Agent {
                 getWord(buffer, offset, 0),
                 getWord(buffer, offset, 1),
                 getWord(buffer, offset, 2),
+                length > 3 * Long.BYTES
+                    ? BindMode.fromCode(getWord(buffer, offset, 3))
+                    : BindMode.SET_TIMEOUT,
                 type == IngressMessages.BIND_WRITER,
                 frameNanos);
         case IngressMessages.RELEASE -> binder.onRelease(link, key, firm);
-        case IngressMessages.LIVE_FIRMS -> {
-          for (int index = 0; index < length / Long.BYTES; index++) {
-            exchange.addLiveFirms(index, getWord(buffer, offset, index));
-          }
-        }
+        case IngressMessages.RESERVE ->
+            binder.onReserve(
+                firm,
+                new FirmSession.Reservation(
+                    link,
+                    key,
+                    getWord(buffer, offset, 0),
+                    IngressMessages.getEpoch(getWord(buffer, offset, 1)),
+                    getWord(buffer, offset, 2)));
+        case IngressMessages.END_RESERVATION -> binder.onReservationEnd(link, key, firm);
+        case IngressMessages.POLLS -> onPolls(key, buffer, offset, length);
+        case IngressMessages.LIVE_FIRMS -> onLiveFirms(buffer, offset, length);
         default -> throw new MalformedDataException("a gateway sent a message of type " + type);
+      }
+    }
+
+    /** A poll under another timeout is of a client whose registration has been replaced. */
+    private void onPolls(long timeoutNanos, DirectBuffer buffer, int offset, int length) {
+      for (int index = 0; index < length / Long.BYTES; index++) {
+        long poll = getWord(buffer, offset, index);
+        int firm = IngressMessages.unpackPollFirm(poll);
+        long loggedNanos = controls.getDisconnectTimeoutNanos(firm);
+        // A book that is behind or being rebuilt can lack the registration.
+        if (loggedNanos == timeoutNanos || loggedNanos == 0 || exchange.isRebuilding()) {
+          exchange.addPoll(firm, IngressMessages.unpackPollSilentNanos(poll));
+        }
+      }
+    }
+
+    private void onLiveFirms(DirectBuffer buffer, int offset, int length) {
+      for (int index = 0; index < length / Long.BYTES; index++) {
+        for (long word = getWord(buffer, offset, index); word != 0; word &= word - 1) {
+          exchange.addPoll(index * Long.SIZE + Long.numberOfTrailingZeros(word), 0);
+        }
       }
     }
 

@@ -1,5 +1,6 @@
 package dev.novara.sequencer.ingress;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressShards;
 import java.util.BitSet;
@@ -26,13 +27,20 @@ public final class IngressExchange {
   private static final int REACHES_GATEWAY = 1;
   private static final int CYCLE_COUNT = 2;
 
+  private static final long NO_POLL = Long.MAX_VALUE;
+
   private final IngressShards shards;
   private final RecordExchange records;
   private final AtomicLongArray words;
   private final AtomicLongArray liveFirms = new AtomicLongArray(IngressMessages.FIRM_SET_WORDS);
+
+  /** By firm: the least silence that a gateway has reported since the last drain. */
+  private final AtomicLongArray silentNanos = new AtomicLongArray(Limits.MAX_FIRMS);
+
   private final Queue<Fence> fences = new ConcurrentLinkedQueue<>();
   private final long[] cycleCounts;
   private final long[] advanceNanos;
+  private volatile boolean isRebuilding;
 
   public IngressExchange(IngressShards shards, RecordExchange records) {
     this.records = records;
@@ -40,6 +48,9 @@ public final class IngressExchange {
     words = new AtomicLongArray((shards.shardCount() + 3) * WORDS_PER_PADDED_LINE);
     cycleCounts = new long[shards.shardCount()];
     advanceNanos = new long[shards.shardCount()];
+    for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
+      silentNanos.setPlain(firm, NO_POLL);
+    }
   }
 
   public RecordExchange getRecords() {
@@ -106,14 +117,30 @@ public final class IngressExchange {
     return fences;
   }
 
-  /** Adds to {@code firms} those that a gateway has reported since the last call. */
-  public void drainLiveFirms(BitSet firms) {
+  /**
+   * Adds to {@code firms} those that a gateway has reported since the last call, and stores the
+   * time since each one's poll in {@code silentNanosByFirm}.
+   */
+  public void drainPolls(BitSet firms, long[] silentNanosByFirm) {
     for (int index = 0; index < liveFirms.length(); index++) {
       long word = liveFirms.get(index) == 0 ? 0 : liveFirms.getAndSet(index, 0);
       for (; word != 0; word &= word - 1) {
-        firms.set(index * Long.SIZE + Long.numberOfTrailingZeros(word));
+        int firm = index * Long.SIZE + Long.numberOfTrailingZeros(word);
+        silentNanosByFirm[firm] = silentNanos.getAndSet(firm, NO_POLL);
+        firms.set(firm, silentNanosByFirm[firm] != NO_POLL);
       }
     }
+  }
+
+  /** Sets whether the book is before a final step that it had already applied. */
+  public void setRebuilding(boolean isNowRebuilding) {
+    if (isRebuilding != isNowRebuilding) {
+      isRebuilding = isNowRebuilding;
+    }
+  }
+
+  boolean isRebuilding() {
+    return isRebuilding;
   }
 
   long getEpochWord() {
@@ -137,8 +164,9 @@ public final class IngressExchange {
     words.setRelease(index, words.getPlain(index) + 1);
   }
 
-  void addLiveFirms(int wordIndex, long word) {
-    liveFirms.getAndAccumulate(wordIndex, word, (first, second) -> first | second);
+  void addPoll(int firm, long newSilentNanos) {
+    silentNanos.getAndAccumulate(firm, newSilentNanos, Math::min);
+    liveFirms.getAndAccumulate(firm / Long.SIZE, 1L << firm, (first, second) -> first | second);
   }
 
   private static int getIndex(int shard, int offset) {

@@ -158,7 +158,7 @@ public final class IngressWarmUp {
       events.setCount(0);
     }
     for (Fence fence; (fence = exchange.getFences().poll()) != null; ) {
-      fence.setCommittedStep(book.getLastStep());
+      fence.setCommittedStep(book.getLastStep(), 0);
     }
     exchange.publishEpoch(EPOCH, book.getLastStep());
     agent.doWork();

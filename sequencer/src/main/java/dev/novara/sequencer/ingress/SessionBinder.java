@@ -1,10 +1,14 @@
 package dev.novara.sequencer.ingress;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.novara.book.VenueControls;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.UnbindCause;
+import dev.novara.sequencer.ingress.FirmSession.Reservation;
 import dev.novara.sequencer.ingress.FirmSession.State;
 import java.util.ArrayList;
 import java.util.Queue;
@@ -13,7 +17,10 @@ import java.util.function.Predicate;
 import org.agrona.collections.ArrayListUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and ends the sessions of one shard. {@code model/bind.pml} is a model of it. */
+/**
+ * Starts and ends the sessions of one shard. {@code model/bind.pml} and {@code
+ * model/registration.pml} are models of it.
+ */
 final class SessionBinder {
   /** Sends the firm's events after {@code step}, and returns false if some are lost. */
   @FunctionalInterface
@@ -74,9 +81,10 @@ final class SessionBinder {
       long token,
       long clientId,
       long timeoutNanos,
+      BindMode mode,
       boolean writesRecords,
       long nowNanos) {
-    UnbindCause refusal = findRefusal(firm, clientId, timeoutNanos, nowNanos);
+    UnbindCause refusal = findRefusal(firm, clientId, timeoutNanos, mode, nowNanos);
     if (refusal != null) {
       link.sendUnbound(firm, sessionId, refusal, 0);
       return;
@@ -96,7 +104,11 @@ final class SessionBinder {
     session.clientId = clientId;
     session.token = token;
     session.timeoutNanos = timeoutNanos;
+    session.mode = mode;
     session.writesRecords = writesRecords;
+    if (session.reservation != null && session.reservation.clientId() != clientId) {
+      session.reservation = null;
+    }
     if (!session.isBinding) {
       session.isBinding = true;
       bindingSessions.add(session);
@@ -110,10 +122,37 @@ final class SessionBinder {
     }
   }
 
+  /** A gateway that was paused or cut off can repeat the reservation of a replaced session. */
+  void onReserve(int firm, Reservation reservation) {
+    FirmSession session = getOrCreateSession(firm);
+    if (session.reservation == null || !reservation.isOlderThan(session.reservation)) {
+      session.reservation = reservation;
+    }
+  }
+
+  void onReservationEnd(GatewayLink link, long sessionId, int firm) {
+    FirmSession session = sessionsByFirm[firm];
+    if (session != null
+        && session.reservation != null
+        && link.equals(session.reservation.link())
+        && session.reservation.sessionId() == sessionId) {
+      session.reservation = null;
+    }
+  }
+
   void unbindSessions(Predicate<FirmSession> filter, UnbindCause cause) {
     for (FirmSession session : sessions) {
       if (filter.test(session)) {
         session.unbind(cause);
+      }
+    }
+  }
+
+  void onLinkClosed(GatewayLink link) {
+    unbindSessions(session -> link.equals(session.link), UnbindCause.LINK_LOST);
+    for (FirmSession session : sessions) {
+      if (session.reservation != null && link.equals(session.reservation.link())) {
+        session.reservation = null;
       }
     }
   }
@@ -133,7 +172,9 @@ final class SessionBinder {
       boolean isLastFenceFinal = session.fence == null || session.fence.isFinal(finalStep);
       if (session.state == State.DRAINING && isLastFenceFinal) {
         session.state = State.FENCING;
-        session.fence = new Fence(epoch, session.firm, session.timeoutNanos, session.writesRecords);
+        session.fence =
+            new Fence(
+                epoch, session.firm, session.timeoutNanos, session.mode, session.writesRecords);
         fences.add(session.fence);
         workCount++;
       } else if (session.state == State.FENCING && isLastFenceFinal) {
@@ -169,11 +210,13 @@ final class SessionBinder {
   }
 
   private @Nullable UnbindCause findRefusal(
-      int firm, long clientId, long timeoutNanos, long nowNanos) {
+      int firm, long clientId, long timeoutNanos, BindMode mode, long nowNanos) {
     if (!isOwnFirm.test(firm)) {
       return UnbindCause.NOT_A_NETWORK_FIRM;
     }
-    if (timeoutNanos != 0 && timeoutNanos < timing.finalityBoundNanos()) {
+    if (!mode.keepsRegistration()
+        && timeoutNanos != 0
+        && timeoutNanos < timing.finalityBoundNanos()) {
       return UnbindCause.INVALID_TIMEOUT;
     }
     if (epoch == 0) {
@@ -182,13 +225,25 @@ final class SessionBinder {
     if (!controls.hasFirm(firm)) {
       return UnbindCause.UNKNOWN_FIRM;
     }
-    FirmSession session = sessionsByFirm[firm];
-    return session != null
-            && session.link != null
-            && session.clientId != clientId
-            && session.link.isPresent(nowNanos)
+    FirmSession session = getOrCreateSession(firm);
+    if (mode == BindMode.CHANGE_TIMEOUT) {
+      return session.state == State.BOUND && session.clientId == clientId
+          ? null
+          : UnbindCause.SESSION_ENDED;
+    }
+    GatewayLink otherLink = findLinkOfOtherClient(session, clientId);
+    return otherLink != null && (mode == BindMode.IF_UNUSED || otherLink.isPresent(nowNanos))
         ? UnbindCause.FIRM_IN_USE
         : null;
+  }
+
+  /** Returns the gateway of another client that has the firm's session, or else its reservation. */
+  private static @Nullable GatewayLink findLinkOfOtherClient(FirmSession session, long clientId) {
+    if (session.link != null) {
+      return session.clientId == clientId ? null : session.link;
+    }
+    Reservation reservation = session.reservation;
+    return reservation == null || reservation.clientId() == clientId ? null : reservation.link();
   }
 
   /** A bind that a paused gateway has kept proves nothing about its client. */
@@ -201,6 +256,7 @@ final class SessionBinder {
   /** The firm has no request between its fence and {@code finalStep}, which is as good a fence. */
   private void completeBind(FirmSession session, long finalStep, EventResender resender) {
     session.state = State.BOUND;
+    session.timeoutNanos = requireNonNull(session.fence).getTimeoutNanos();
     session.fence = null;
     if (session.link != null) {
       session

@@ -1,7 +1,9 @@
 package dev.novara.sequencer.replication;
 
 import dev.novara.consensus.messages.PollReport;
+import dev.novara.protocol.Limits;
 import dev.novara.sequencer.ingress.IngressExchange;
+import java.util.BitSet;
 import java.util.function.Consumer;
 
 /**
@@ -17,6 +19,8 @@ public final class LiveFirmRelay {
   private final int intervalNanos;
   private final long reporterId;
   private final PollReport report = new PollReport();
+  private final BitSet unreportedFirms = new BitSet(Limits.MAX_FIRMS);
+  private final long[] silentNanos = new long[Limits.MAX_FIRMS];
   private long reportCount;
   private long nextReportNanos;
 
@@ -40,11 +44,32 @@ public final class LiveFirmRelay {
     }
     // Half an interval adds less to the gaps between a gateway's reports than their margin allows.
     nextReportNanos = nowNanos + intervalNanos / 2;
-    report.reset(GATEWAYS_ID, intervalNanos);
-    exchange.drainLiveFirms(report.getFirms());
-    if (!report.getFirms().isEmpty()) {
-      report.setIdentity(reporterId, ++reportCount);
-      reportSink.accept(report);
+    exchange.drainPolls(unreportedFirms, silentNanos);
+    while (!unreportedFirms.isEmpty()) {
+      sendReport(getSilentIntervals(unreportedFirms.nextSetBit(0)));
     }
+  }
+
+  /** Rounds to the nearest count. The receiver's margin covers half an interval. */
+  private long getSilentIntervals(int firm) {
+    return (silentNanos[firm] + intervalNanos / 2) / intervalNanos;
+  }
+
+  /**
+   * A report has one silence for each lane. Only a gateway's pause causes one above an interval.
+   */
+  private void sendReport(long silentIntervals) {
+    report.reset(GATEWAYS_ID, intervalNanos);
+    for (int lane = 0; lane < Limits.MAX_LANES; lane++) {
+      report.setSilentNanos(lane, silentIntervals * intervalNanos);
+    }
+    for (int firm = -1; (firm = unreportedFirms.nextSetBit(firm + 1)) >= 0; ) {
+      if (getSilentIntervals(firm) == silentIntervals) {
+        unreportedFirms.clear(firm);
+        report.getFirms().set(firm);
+      }
+    }
+    report.setIdentity(reporterId, ++reportCount);
+    reportSink.accept(report);
   }
 }

@@ -1,0 +1,267 @@
+package dev.novara.simulator;
+
+import static dev.novara.simulator.Profile.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.ingress.BindMode;
+import dev.novara.protocol.ingress.IngressTiming;
+import dev.novara.protocol.ingress.UnbindCause;
+import dev.novara.simulator.GatewayService.Bind;
+import dev.novara.simulator.GatewayService.Bound;
+import dev.novara.simulator.GatewayService.Close;
+import dev.novara.simulator.GatewayService.Connection;
+import dev.novara.simulator.GatewayService.Heartbeat;
+import dev.novara.simulator.GatewayService.Notice;
+import dev.novara.simulator.GatewayService.Unbound;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The binds and polls of one firm's programs at two gateways, and the time of its cancel. */
+class NetworkRegistrationTest {
+  private static final int FIRM = 2;
+  private static final long TIMEOUT_NANOS = 400 * MILLISECOND;
+  private static final long INTERVAL_NANOS = Profile.FINALITY_BOUND_NANOS;
+
+  private final Cluster cluster =
+      new Cluster(
+          new Environment(
+              new Scheduler(),
+              new SplittableRandom(1),
+              Profile.createSteady(Scenario.TWO_HOSTS, Scenario.NO_SNAPSHOTS, false, 1),
+              new Coverage(),
+              Boolean.getBoolean("novara.trace") ? System.out::println : null));
+  private final RemoteTrading remote = new RemoteTrading(cluster, 1, 0);
+  private final GatewayService firstGateway = remote.gateways.getFirst();
+  private final GatewayService secondGateway = remote.gateways.getLast();
+
+  private long pollNanos;
+  private long checkedStep;
+  private boolean isCanceled;
+
+  NetworkRegistrationTest() {
+    cluster.clients.forEach(Service::disable);
+    remote.firms.forEach(firm -> firm.setPolling(false));
+    cluster.runFor(100 * MILLISECOND);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  /** The timeouts range from 20 ms to 2 s, and the earlier program's up to 20,000 s. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void cancelIsNeitherEarlyNorLateAfterAProgramWithAnotherTimeout(long seed) {
+    var random = new SplittableRandom(seed);
+    long timeoutNanos = (long) (20 * MILLISECOND * Math.pow(10, random.nextDouble(2)));
+    long earlierNanos = (long) (20 * MILLISECOND * Math.pow(10, random.nextDouble(6)));
+    bindClient(secondGateway, 1, earlierNanos).commands.add(new Close());
+    cluster.runFor(MILLISECOND);
+
+    Connection connection =
+        bindClient(random.nextBoolean() ? firstGateway : secondGateway, 2, timeoutNanos);
+    pollFor(random.nextLong(timeoutNanos), timeoutNanos, connection);
+    if (timeoutNanos > 200 * MILLISECOND && random.nextBoolean()) {
+      failOver();
+    }
+
+    assertCancelFollowsTimeout(timeoutNanos);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heartbeatsThatWaitedInAPausedGatewayDoNotRestartTheTimeout(boolean isRelayed) {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
+    if (isRelayed) {
+      block(getActive(), firstGateway);
+    }
+    pollFor(TIMEOUT_NANOS / 5, TIMEOUT_NANOS, connection);
+    firstGateway.setPaused(true);
+    connection.commands.add(new Heartbeat());
+
+    cluster.runFor(TIMEOUT_NANOS / 2);
+    firstGateway.setPaused(false);
+
+    assertCancelFollowsTimeout(TIMEOUT_NANOS);
+  }
+
+  @Test
+  void clientThatKeepsPollingAtAGatewayThatPausesOftenKeepsItsOrders() {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
+
+    for (int count = 0; count < 20; count++) {
+      firstGateway.setPaused(true);
+      pollFor(TIMEOUT_NANOS / 5, TIMEOUT_NANOS, connection);
+      firstGateway.setPaused(false);
+      cluster.runFor(MILLISECOND);
+    }
+
+    assertThat(isCanceled()).isFalse();
+  }
+
+  @Test
+  void gatewayThatIsCutOffEndsItsSessionsLongBeforeTheLinkTimeout() {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
+
+    cluster.sequencers.forEach(sequencer -> block(sequencer, firstGateway));
+    pollFor(80 * MILLISECOND, TIMEOUT_NANOS, connection);
+
+    assertThat(connection.notices).containsExactly(new Unbound(UnbindCause.NO_SEQUENCER, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bindThatKeepsTheRegistrationRestartsTheTimeoutAtNoSequencer(boolean hasFailover) {
+    bindClient(firstGateway, 1, TIMEOUT_NANOS).commands.add(new Close());
+    cluster.runFor(TIMEOUT_NANOS / 2);
+
+    assertThat(bindWriter(secondGateway.connect(FIRM), 2, BindMode.TAKE_OVER))
+        .isInstanceOf(Bound.class);
+    if (hasFailover) {
+      cluster.runFor(10 * MILLISECOND);
+      failOver();
+    }
+
+    assertCancelFollowsTimeout(TIMEOUT_NANOS);
+  }
+
+  @Test
+  void changeOfTheTimeoutNeedsTheClientsOwnSession() {
+    Connection connection = firstGateway.connect(FIRM);
+    var refusal = new Unbound(UnbindCause.SESSION_ENDED, 0);
+    assertThat(bindWriter(connection, 1, BindMode.CHANGE_TIMEOUT)).isEqualTo(refusal);
+    assertThat(bindWriter(connection, 1, BindMode.IF_UNUSED)).isInstanceOf(Bound.class);
+
+    assertThat(bindWriter(secondGateway.connect(FIRM), 2, BindMode.CHANGE_TIMEOUT))
+        .isEqualTo(refusal);
+    assertThat(bindWriter(connection, 1, BindMode.CHANGE_TIMEOUT)).isInstanceOf(Bound.class);
+    failOver();
+
+    assertThat(bindWriter(connection, 1, BindMode.CHANGE_TIMEOUT)).isEqualTo(refusal);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SET_TIMEOUT", "TAKE_OVER", "IF_UNUSED"})
+  void clientKeepsItsFirmAcrossAFailoverUntilItCloses(BindMode mode) {
+    Connection connection = bindClient(firstGateway, 1, 0);
+    Connection other = secondGateway.connect(FIRM);
+
+    for (int count = 0; count < 3; count++) {
+      failOver();
+      assertThat(bindWriter(other, 2, mode)).isEqualTo(new Unbound(UnbindCause.FIRM_IN_USE, 0));
+    }
+    connection.commands.add(new Close());
+    cluster.runFor(MILLISECOND);
+
+    assertThat(bindWriter(other, 2, mode)).isInstanceOf(Bound.class);
+  }
+
+  @Test
+  void onlyATakeOverReplacesTheSessionOfASilentGateway() {
+    bindClient(firstGateway, 1, 0);
+    firstGateway.setPaused(true);
+    cluster.runFor(30 * MILLISECOND);
+    Connection other = secondGateway.connect(FIRM);
+
+    assertThat(bindWriter(other, 2, BindMode.IF_UNUSED))
+        .isEqualTo(new Unbound(UnbindCause.FIRM_IN_USE, 0));
+    assertThat(bindWriter(other, 2, BindMode.TAKE_OVER)).isInstanceOf(Bound.class);
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 16);
+  }
+
+  /** Checks both limits of docs/cancel-on-disconnect.md, with 2 ms for the network and the log. */
+  private void assertCancelFollowsTimeout(long timeoutNanos) {
+    cluster.runFor(pollNanos + timeoutNanos - getNowNanos());
+    assertThat(isCanceled()).as("is canceled within the timeout").isFalse();
+
+    cluster.runFor(
+        timeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT
+            + Profile.FINALITY_BOUND_NANOS * 2 / 5
+            + 4 * INTERVAL_NANOS
+            + 2 * MILLISECOND);
+    assertThat(isCanceled()).as("is canceled in the documented time").isTrue();
+  }
+
+  private boolean isCanceled() {
+    while (checkedStep < cluster.finalLog.getLastStep()) {
+      isCanceled |=
+          cluster.finalLog.getStep(++checkedStep).input().header()
+              == StepBatch.packHeader(FIRM, OrderType.DISCONNECT_CANCEL, 0);
+    }
+    return isCanceled;
+  }
+
+  private void pollFor(long durationNanos, long timeoutNanos, Connection connection) {
+    for (long endNanos = getNowNanos() + durationNanos; getNowNanos() < endNanos; ) {
+      cluster.runFor(timeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT);
+      connection.commands.add(new Heartbeat());
+      pollNanos = getNowNanos();
+    }
+    cluster.runFor(MILLISECOND);
+  }
+
+  private Connection bindClient(GatewayService gateway, long clientId, long timeoutNanos) {
+    Connection connection = gateway.connect(FIRM);
+    var challenge = (Unbound) exchange(connection, new Bind(clientId, 0, timeoutNanos));
+    pollNanos = getNowNanos();
+    assertThat(exchange(connection, new Bind(clientId, challenge.challenge(), timeoutNanos)))
+        .isInstanceOf(Bound.class);
+    return connection;
+  }
+
+  /** Binds with the timeout 0, as a gateway whose cache has no registration. */
+  private Notice bindWriter(Connection connection, long clientId, BindMode mode) {
+    Notice notice = exchange(connection, new Bind(clientId, 0, 0, mode));
+    return notice instanceof Unbound(UnbindCause cause, long challenge)
+            && cause == UnbindCause.CHALLENGE
+        ? exchange(connection, new Bind(clientId, challenge, 0, mode))
+        : notice;
+  }
+
+  private Notice exchange(Connection connection, Bind bind) {
+    connection.notices.clear();
+    connection.commands.add(bind);
+    var replaced = new Unbound(UnbindCause.REPLACED, 0);
+    cluster.waitUntil(
+        "the gateway answers",
+        () -> {
+          connection.notices.remove(replaced);
+          return !connection.notices.isEmpty();
+        });
+    return connection.notices.remove();
+  }
+
+  /** Waits until a standby leads, and the killed sequencer is a standby again. */
+  private void failOver() {
+    SequencerService active = getActive();
+    active.disable();
+    cluster.waitUntil("a standby leads", () -> cluster.findActiveSequencer().isPresent());
+    active.enable();
+    cluster.runFor(20 * MILLISECOND);
+  }
+
+  private void block(SequencerService sequencer, GatewayService gateway) {
+    cluster.network.setBlocked(sequencer.getHost(), gateway.getHost(), true);
+    cluster.network.setBlocked(gateway.getHost(), sequencer.getHost(), true);
+  }
+
+  private SequencerService getActive() {
+    return cluster.findActiveSequencer().orElseThrow();
+  }
+
+  private long getNowNanos() {
+    return cluster.environment.scheduler().getNowNanos();
+  }
+}
