@@ -143,15 +143,20 @@ final class BinarySimulationTest {
     subject.restartClient(new LaneClientOptions().setCancelOnDisconnect(timeout, ModelLog.FIRM));
     subject.runUntilSettled();
     SimulatedGateway gateway = subject.gateways[subject.client.getGatewayIndex()];
+    SimulatedGateway standby = subject.gateways[1 - subject.client.getGatewayIndex()];
     gateway.liveMarkCount = 0;
+    standby.liveMarkCount = 0;
     runTicks(200);
     assertThat(gateway.liveMarkCount).isGreaterThanOrEqualTo(9);
+    assertThat(standby.liveMarkCount).isGreaterThanOrEqualTo(9);
 
     subject.pauseTicks[2] = 1000;
     runTicks(20);
     gateway.liveMarkCount = 0;
+    standby.liveMarkCount = 0;
     runTicks(900);
     assertThat(gateway.liveMarkCount).isZero();
+    assertThat(standby.liveMarkCount).isZero();
   }
 
   @Test

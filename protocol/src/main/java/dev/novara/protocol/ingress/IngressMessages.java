@@ -144,7 +144,7 @@ public final class IngressMessages {
 
   /** Returns a word of {@link #POLLS}, which has the silence in microseconds. */
   public static long packPoll(int firm, long silentNanos) {
-    return silentNanos / 1000 << Short.SIZE | firm;
+    return ((silentNanos / 1000) << Short.SIZE) | firm;
   }
 
   public static int unpackPollFirm(long poll) {
