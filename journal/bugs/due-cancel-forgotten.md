@@ -8,14 +8,17 @@
 - **Cost:** One bit test for each firm in a scan, on the replication thread.
 - **The audit's check changed:** It required the silence to end at most 1 s before the last request that precedes the cancel. After a stall, requests can pass between two due cancels, so it would have rejected
   what rule 2 demands. That second now counts only time in which the venue served, as the check for late cancels does. `DoctoredDisconnectTest.acceptsACancelThatAStallOfTheVenueHasDelayed` has both outcomes.
-- **Still open:** The decision ends with its epoch, and a standby makes none for a firm that polls again. It cannot tell whether the active sequencer has kept the firm for polls that it did not see itself, so it could break rule 3.
-  `DisconnectScenarioTest.cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed` is expected to fail.
+- **After a failover:** The decision ended with its epoch, and a standby makes none for a firm that polls again. It cannot tell whether the active sequencer has kept the firm for polls that it did not see itself, so it could break rule 3.
 - **Failed attempt:** After a restart of the sequencers, only the client knows of its silence. So it marked its firms as expired, with the unused value 3 of the session record, until its new request was confirmed.
   Such a firm counted as silent, also in the poll reports, until its cancel was logged. All of `DisconnectScenarioTest` then passed, with the open case and with a restart of both sequencers.
   But 12 of the seeds 1 to 300 failed the `DISCONNECT` check, first 24 and 80: a sequencer decided a cancel although the firm was polling on its host. The attempt would also cancel after a pause of the whole host,
   and block a resumed client while the firm polls on another host.
-- **Why no sequencer can fix it under that check:** The check allows a decision only within a fifth of a finality bound after the end of a silence on the sequencer's host. In the open test, the next active sequencer is
+- **Why no sequencer can fix it under that check:** The check allows a decision only within a fifth of a finality bound after the end of a silence on the sequencer's host. In that test, the next active sequencer is
   the killed one, which starts on the client's host 15 ms after the client has resumed. No disk has the decision. A standby could pass it on, but not if it restarts too. So either the cancel is lost, or rule 3 must allow
   one at any time between a silence and the client's next confirmation.
 - **Rejected without a run:** A mass cancel from the client library. It has no client order id of its own, and would remove the orders of a later session on another host, against rule 4.
-- **Test:** `DisconnectScenarioTest.cancelThatIsDueDuringADiskStallFollowsItAlthoughTheClientHasResumed`, seen to fail before the fix.
+- **Second fix:** The sequencer writes its decision into the lane's session record, with its final step. A successor on that host repeats the cancel if the registration is not later than that step. Meanwhile the host does not report the firm's polls,
+  so a leader on another host finds the silence too. A poll on another host removes the decision. The simulator's check now also allows a decision that repeats a valid one of the same host, for the same registration.
+- **Still open:** A network lane is in private memory, so a gateway's client that resumes keeps its orders (`NetworkRegistrationTest`, expected to fail). The gateways could carry the decision, but a paused one could deliver it long after
+  the firm has continued, and a FIX session keeps its registration step across a failover. The record also has room for only 512 firms of a lane.
+- **Test:** `DisconnectScenarioTest.cancelThatIsDueDuringADiskStallFollowsItAlthoughTheClientHasResumed` and `cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed`, seen to fail before the fixes.

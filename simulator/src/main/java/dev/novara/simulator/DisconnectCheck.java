@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * Checks the rules of docs/cancel-on-disconnect.md for firm 0, whose clients all register it if the
@@ -31,6 +32,9 @@ final class DisconnectCheck {
 
     /** When the last gap of a timeout ended, in simulated time. */
     long silenceEndNanos;
+
+    /** The highest final step when a sequencer of the host last found a silence, or -1. */
+    long decisionStep = -1;
   }
 
   /** The final steps when a client was opened, and when it first was CONNECTED. */
@@ -122,11 +126,8 @@ final class DisconnectCheck {
       Input input = step.input();
       int type = StepBatch.unpackType(input.header());
       if (StepBatch.unpackFirm(input.header()) == FIRM && type == OrderType.CONTROL) {
-        ControlStep control =
-            ControlStep.decode(input.header(), input.targetOrderId(), input.priceQuantity());
-        if (control != null && control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT) {
-          isRegistered = control.value() > 0;
-        }
+        long loggedNanos = findTimeoutNanos(input);
+        isRegistered = loggedNanos < 0 ? isRegistered : loggedNanos > 0;
       } else if (needsRegistration(input) && !isRegistered) {
         throw new Violation(Kind.DISCONNECT, "no registration is in force at " + step);
       } else if (type == OrderType.DISCONNECT_CANCEL) {
@@ -180,10 +181,15 @@ final class DisconnectCheck {
     }
   }
 
-  /** During faults, only the polls on a sequencer's own host are certain to reach it. */
+  /**
+   * During faults, only the polls on a sequencer's own host are certain to reach it. A successor on
+   * that host may repeat a decision, but not for a later registration.
+   */
   private void checkSilence(SequencerService sequencer, long cycleNanos) {
     PollHistory polls = updateSilence(sequencer.getHost());
-    if (polls.silenceEndNanos < cycleNanos - MAX_SCAN_AGE_NANOS) {
+    if (polls.silenceEndNanos >= cycleNanos - MAX_SCAN_AGE_NANOS) {
+      polls.decisionStep = cluster.quorumCheck.getHighestFinalStep();
+    } else if (!isDecisionOpen(polls.decisionStep)) {
       throw new Violation(
           Kind.DISCONNECT,
           "%s cancels the orders of a firm that polled on its host %d ns ago, within the timeout of %d ns"
@@ -193,6 +199,24 @@ final class DisconnectCheck {
                   timeoutNanos));
     }
     decisionCountsByEpoch.merge(sequencer.getEpoch(), 1, Integer::sum);
+  }
+
+  private boolean isDecisionOpen(long decisionStep) {
+    FinalLog log = cluster.finalLog;
+    return decisionStep >= 0
+        && LongStream.rangeClosed(decisionStep + 1, log.getLastStep())
+            .noneMatch(step -> findTimeoutNanos(log.getStep(step).input()) >= 0);
+  }
+
+  /** Returns the timeout that {@code input} sets for the firm, or -1. */
+  private static long findTimeoutNanos(Input input) {
+    ControlStep control =
+        ControlStep.decode(input.header(), input.targetOrderId(), input.priceQuantity());
+    return control != null
+            && control.firm() == FIRM
+            && control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT
+        ? control.value()
+        : -1;
   }
 
   private PollHistory updateSilence(Host host) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.OfferResult;
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -281,9 +280,6 @@ class DisconnectScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the active sequencer keeps a cancel for a firm that polls again",
-      failure = "resting orders")
   void cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed() {
     stallClientsWhileDisksStall();
 
@@ -291,6 +287,25 @@ class DisconnectScenarioTest {
     endDiskStall();
 
     assertThat(countOrders()).as("resting orders").isZero();
+  }
+
+  @Test
+  void cancelThatAnotherHostHasLoggedIsNotRepeatedAfterTheReturnOfTheLead() {
+    stallClientsWhileDisksStall();
+    SequencerService first = scenario.getActive();
+    first.disable();
+    cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(0));
+    client.moveTo(cluster.laneHosts.get(1));
+    moveLead(1);
+    restOrderOnHost(1, true);
+    int orderCount = countOrders();
+
+    client.moveTo(cluster.laneHosts.get(0));
+    first.enable();
+    moveLead(0);
+    scenario.runMillis(3 * TIMEOUT_MILLIS);
+
+    assertThat(countOrders()).isEqualTo(orderCount).isPositive();
   }
 
   /** The cancel of firm 1 is due first, and so waits in the round thread. Both clients resume. */

@@ -3,6 +3,7 @@ package dev.novara.simulator;
 import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.ingress.BindMode;
@@ -175,6 +176,24 @@ class NetworkRegistrationTest {
     assertThat(bindWriter(other, 2, BindMode.IF_UNUSED))
         .isEqualTo(new Unbound(UnbindCause.FIRM_IN_USE, 0));
     assertThat(bindWriter(other, 2, BindMode.TAKE_OVER)).isInstanceOf(Bound.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a network lane is in the sequencer's private memory, so its decision ends with it",
+      failure = "is canceled")
+  void cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed() {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
+    cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(3 * TIMEOUT_NANOS));
+    cluster.clients.forEach(Service::enable);
+    cluster.runFor(TIMEOUT_NANOS * 3 / 2);
+    pollFor(TIMEOUT_NANOS / 4, TIMEOUT_NANOS, connection);
+
+    getActive().kill();
+    cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(0));
+    pollFor(5 * TIMEOUT_NANOS, TIMEOUT_NANOS, connection);
+
+    assertThat(isCanceled()).as("is canceled").isTrue();
   }
 
   static LongStream listSeeds() {

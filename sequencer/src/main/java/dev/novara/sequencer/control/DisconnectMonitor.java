@@ -9,6 +9,7 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.ProtocolVersions;
+import dev.novara.protocol.lane.DueCancels;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
@@ -22,7 +23,8 @@ import org.agrona.concurrent.status.AtomicCounter;
  * silence on all hosts, logs the registrations of running clients, and cancels the orders of
  * disconnected firms. It also counts each lane's event lag.
  *
- * <p>A cancel ends its registration. So the log alone tells a successor which cancels are due.
+ * <p>A cancel ends its registration. So the log tells a successor which cancels are due, and the
+ * lane's {@link DueCancels} add those of the clients that have resumed since.
  */
 final class DisconnectMonitor {
   /** After 100 finality bounds without a heartbeat, a lane has no client and so no event lag. */
@@ -252,6 +254,9 @@ final class DisconnectMonitor {
     for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
       long reportedNanos = report.getSilentNanos(firm % lanes.length) - marginNanos;
       silentNanos[firm] = Math.min(silentNanos[firm], reportedNanos);
+      // The firm's program runs on another host, so this host's decision must not await a later
+      // lead.
+      lanes[firm % lanes.length].record.getDueCancels().removeFirm(firm / lanes.length);
       wasJustConnected[firm] = true;
     }
   }
@@ -282,6 +287,10 @@ final class DisconnectMonitor {
   private void scanLane(int lane, long elapsedNanos, int epoch, long finalStep) {
     LaneWatch watch = lanes[lane];
     watch.publishFinalConfirmation(finalStep, barrier);
+    if (!isRebuilding) {
+      followDueCancels(lane, epoch, finalStep);
+    }
+
     long heartbeat = watch.record.getHeartbeat();
     boolean hasClient = heartbeat != watch.heartbeat;
     watch.heartbeat = heartbeat;
@@ -317,7 +326,7 @@ final class DisconnectMonitor {
         silentNanos[firm] = Math.min(silentNanos[firm], 0);
       }
       if (epoch != 0) {
-        decideCancel(firm);
+        decideCancel(watch.record, firm, finalStep);
       }
       needsPass |= dueFirms.get(firm) || (hasClient && differsFromLog(firm, requestedNanos));
     }
@@ -368,8 +377,14 @@ final class DisconnectMonitor {
     long requestedNanos = watch.record.getDisconnectTimeoutNanos(firm);
     // A client sends no order after its timeout without a heartbeat, so a later one is another's.
     boolean hasExpired =
-        watch.heartbeatAgeNanos - LOCAL_MARGIN_SCANS * scanIntervalNanos - boundNanos
-            > requestedNanos;
+        requestedNanos > 0 && watch.record.getExpiredHeartbeat() == watch.heartbeat;
+    if (requestedNanos > 0
+        && !hasExpired
+        && watch.heartbeatAgeNanos - LOCAL_MARGIN_SCANS * scanIntervalNanos - boundNanos
+            > requestedNanos) {
+      watch.record.publishExpiredHeartbeat(watch.heartbeat);
+      hasExpired = true;
+    }
     if ((networkLanes >>> (firm % lanes.length) & 1) == 0) {
       gate.setRequestedTimeout(firm, hasExpired ? 0 : requestedNanos);
     }
@@ -420,14 +435,49 @@ final class DisconnectMonitor {
         && silentNanos[firm] - LOCAL_MARGIN_SCANS * scanIntervalNanos >= timeoutNanos;
   }
 
-  private void decideCancel(int firm) {
-    if (!isCancelDue(firm)) {
-      boolean isDue = isDisconnected(firm);
-      if (isDue) {
-        cancelCounter.incrementRelease();
-      }
-      dueFirms.set(firm, isDue);
+  private void decideCancel(SessionRecord record, int firm, long finalStep) {
+    if (isCancelDue(firm)) {
+      return;
     }
+    dueFirms.clear(firm);
+    if (isDisconnected(firm)) {
+      addDueFirm(firm);
+      if (record.isHeartbeatForFirm(firm)) {
+        record.getDueCancels().addFirm(firm / lanes.length, finalStep);
+      }
+    }
+  }
+
+  /** Takes over the cancels that a predecessor has decided, and removes those that are final. */
+  private void followDueCancels(int lane, int epoch, long finalStep) {
+    DueCancels cancels = lanes[lane].record.getDueCancels();
+    for (int index = -1; (index = cancels.findNextFirm(index + 1)) >= 0; ) {
+      int firm = index * lanes.length + lane;
+      if (firm >= Limits.MAX_FIRMS) {
+        return;
+      }
+
+      long decisionStep = cancels.getFinalStep();
+      long registrationStep = controls.getRegistrationStep(firm);
+      if (registrationStep > decisionStep) {
+        if (registrationStep <= finalStep) {
+          cancels.removeFirm(index);
+        }
+      } else if (controls.getDisconnectTimeoutNanos(firm) == 0) {
+        // A standby's book can be before the registration.
+        long controlStep = controls.getCommittedControlStep();
+        if (controlStep <= finalStep && (epoch != 0 || controlStep > decisionStep)) {
+          cancels.removeFirm(index);
+        }
+      } else if (epoch != 0 && !dueFirms.get(firm)) {
+        addDueFirm(firm);
+      }
+    }
+  }
+
+  private void addDueFirm(int firm) {
+    dueFirms.set(firm);
+    cancelCounter.incrementRelease();
   }
 
   private boolean isCancelDue(int firm) {

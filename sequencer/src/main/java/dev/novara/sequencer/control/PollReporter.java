@@ -87,7 +87,9 @@ public final class PollReporter {
 
   private void addNamedFirms(SessionRecord record, int lane) {
     for (int firm = lane; firm < Limits.MAX_FIRMS; firm += heartbeats.length) {
-      if (record.isHeartbeatForFirm(firm)) {
+      // A client that resumes must not keep another host's sequencer from a cancel that is due.
+      if (record.isHeartbeatForFirm(firm)
+          && !record.getDueCancels().containsFirm(firm / heartbeats.length)) {
         report.getFirms().set(firm);
       }
     }

@@ -19,7 +19,7 @@ public final class RegistrationGate {
     }
   }
 
-  boolean isRegistrationMissing(int firm, VenueControls controls) {
+  public boolean isRegistrationMissing(int firm, VenueControls controls) {
     long timeoutNanos = requestedNanos.getAcquire(firm);
     return timeoutNanos > 0 && timeoutNanos != controls.getDisconnectTimeoutNanos(firm);
   }

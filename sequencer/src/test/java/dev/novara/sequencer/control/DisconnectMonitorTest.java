@@ -98,6 +98,50 @@ final class DisconnectMonitorTest {
     }
   }
 
+  @Test
+  void requestThatHasExpiredBlocksNoOrderAfterARestart() {
+    try (var arena = Arena.ofConfined();
+        var book = new OrderBook(VENUE)) {
+      var files = EventFiles.allocate(arena, new EventSettings(1, 1, 64, 8));
+      SessionRecord record = files.getSessionRecord(0);
+      record.publishDisconnectTimeout(100_000_000);
+      record.setCancelOnDisconnect(0, true);
+      record.publishHeartbeat(1);
+
+      assertThat(isGateClosedAfterStart(files, book, 50)).isTrue();
+      assertThat(isGateClosedAfterStart(files, book, 110)).isFalse();
+      assertThat(isGateClosedAfterStart(files, book, 1)).isFalse();
+      record.publishHeartbeat(2);
+      assertThat(isGateClosedAfterStart(files, book, 1)).isTrue();
+    }
+  }
+
+  private static boolean isGateClosedAfterStart(EventFiles files, OrderBook book, int millis) {
+    var gate = new RegistrationGate();
+    var submitter = new ControlSubmitter(book.getControls(), _ -> false);
+    DisconnectMonitor monitor = createMonitor(files, book, gate, submitter, 5000);
+    for (long nowMillis = 1; nowMillis <= millis; nowMillis++) {
+      monitor.poll(nowMillis * 1_000_000, 0, 0);
+    }
+    return gate.isRegistrationMissing(0, book.getControls());
+  }
+
+  private static DisconnectMonitor createMonitor(
+      EventFiles files,
+      OrderBook book,
+      RegistrationGate gate,
+      ControlSubmitter submitter,
+      int boundNanos) {
+    return new DisconnectMonitor(
+        files,
+        new LaneSettings(VENUE, 1, boundNanos, 10_000_000),
+        book.getControls(),
+        gate,
+        submitter,
+        null,
+        Counters.createInMemory());
+  }
+
   private static boolean applySteps(OrderBook book, long[] words) {
     for (int index = 0; index < words.length; index += 4) {
       book.apply(words[index], words[index + 1], words[index + 2], words[index + 3]);

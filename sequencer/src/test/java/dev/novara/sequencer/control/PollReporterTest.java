@@ -66,6 +66,17 @@ class PollReporterTest {
   }
 
   @Test
+  void reportsNoFirmWhoseCancelIsDue() {
+    record.getDueCancels().addFirm(0, 10);
+    record.publishHeartbeat(1);
+    assertThat(collectReport().stream()).containsExactly(4095);
+
+    record.getDueCancels().removeFirm(0);
+    record.publishHeartbeat(2);
+    assertThat(collectReport().stream()).containsExactly(1, 4095);
+  }
+
+  @Test
   void reportsTheLanesOwnFirmsOnlyAfterANewHeartbeat() {
     assertThat(collectReport().stream()).isEmpty();
     record.publishHeartbeat(1);
