@@ -10,6 +10,8 @@ import java.util.TreeMap;
 
 /** The violations and the coverage counts of one audit. Thread-safe. */
 public final class Findings {
+  public static final String C_RESULT_COUNT_NAME = "final results of the C library";
+
   private static final int MAX_EXAMPLE_COUNT = 4;
 
   private final Map<Promise, Long> violationCounts = new EnumMap<>(Promise.class);
@@ -25,6 +27,10 @@ public final class Findings {
 
   public synchronized void addCount(String name, long count) {
     counts.merge(name, count, Long::sum);
+  }
+
+  public synchronized long getCount(String name) {
+    return counts.getOrDefault(name, 0L);
   }
 
   synchronized void addMeasurement(String line) {

@@ -249,6 +249,11 @@ final class LaneChecker {
       case REPLAYED -> checkReplayedStep(entry);
       case TRACKED_POSITION, TRACKED_ORDER -> trackerEntries.add(entry);
       case CONNECTED -> connections.add(entry);
+      case C_PERIOD -> {
+        findings.addCount(Findings.C_RESULT_COUNT_NAME, entry.detail());
+        findings.addCount(
+            "losses of events that the C library reported", Long.signum(entry.step()));
+      }
       case POLL, HANDLES, STEPS_REVOKED -> {}
     }
   }
@@ -381,6 +386,7 @@ final class LaneChecker {
             HANDLES,
             DIVERGED,
             STEPS_REVOKED,
+            C_PERIOD,
             TRACKED_POSITION,
             TRACKED_ORDER -> {}
         default ->

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -228,18 +229,18 @@ final class AuditCluster implements AutoCloseable {
   }
 
   /** The recorder of the truncated lane is the last one. */
-  void startRecorders(long seed, String load) throws IOException {
+  void startRecorders(long seed, String load, boolean hasCClient) throws IOException {
     for (int index = 0; index < settings.recorderCount(); index++) {
-      startRecorder(
-          index,
-          settings.isSpinning() ? listClientCpus().get(index) : 0,
-          seed,
-          load,
+      List<String> options = new ArrayList<>(hasCClient ? List.of("--c-client") : List.of());
+      Collections.addAll(
+          options,
           "--processes=" + settings.recorderCount(),
           "--skip-lane=" + getUncheckedLane(),
           "--spin="
               + (settings.isSpinning()
                   && index < CpuLayout.chooseForLocalCluster().spareCpus().size()));
+      int cpu = settings.isSpinning() ? listClientCpus().get(index) : 0;
+      startRecorder(index, cpu, seed, load, options.toArray(String[]::new));
     }
     if (settings.hasTruncatedLane()) {
       // It sleeps, so it can share a CPU with the replicas.

@@ -104,6 +104,9 @@ public final class RunCommand implements Callable<Integer> {
       description = "Adds two network lanes, whose firms each trade through two gateways.")
   private boolean hasRemoteFirms;
 
+  @Option(names = "--c-client", description = "Uses the C library for most requests of lane 3.")
+  private boolean hasCClient;
+
   @Option(names = "--grants", description = "Also logs lane grants and their ends.")
   private boolean hasGrants;
 
@@ -134,8 +137,8 @@ public final class RunCommand implements Callable<Integer> {
               + Runtime.getRuntime().availableProcessors()
               + " are allowed");
     }
-    if (hasRemoteFirms && oldInstallation != null) {
-      throw new NovaraException("--remote excludes --upgrade-from");
+    if ((hasRemoteFirms || hasCClient) && oldInstallation != null) {
+      throw new NovaraException("--remote and --c-client exclude --upgrade-from");
     }
     if (isShort && (hasGateway || hasRemoteFirms)) {
       throw new NovaraException("--short excludes --fix and --remote");
@@ -281,6 +284,9 @@ public final class RunCommand implements Callable<Integer> {
               cluster.runRequiredCommand("trades", "--firm=" + firm, "--from=" + firstStep),
           findings);
       RandomFaultInjector.log("checked");
+      if (hasCClient && findings.getCount(Findings.C_RESULT_COUNT_NAME) == 0) {
+        findings.addViolation(Promise.RECOVERY, "the C library had no final result");
+      }
       if (!findings.getBrokenPromises().isEmpty()) {
         cluster.saveRecords();
         FixRecordFile.writeRecords(directory, history.listFixRecords());
@@ -308,7 +314,7 @@ public final class RunCommand implements Callable<Integer> {
     if (!cluster.waitUntilHealthy(RECOVERY_TIMEOUT)) {
       throw new NovaraException("the new cluster did not become healthy; see " + cluster.directory);
     }
-    cluster.startRecorders(seed, chooseLoad());
+    cluster.startRecorders(seed, chooseLoad(), hasCClient);
     for (int lane = 0; lane < Venue.fromConfig(cluster.getConfig()).getClientCount(); lane++) {
       if (!cluster.hasFixGateway() || lane != cluster.getUncheckedLane()) {
         history.clientOutages.put(lane, cluster.getRecorder(lane).getOutages());

@@ -73,7 +73,12 @@ public record Entry(
     /** The client of the last OPEN, whose time is the detail, was first seen CONNECTED. */
     CONNECTED,
     /** The epoch has ended, and its steps from the step on are revoked. The detail is the next. */
-    STEPS_REVOKED
+    STEPS_REVOKED,
+    /**
+     * The C library has closed the lane. The detail is its count of final results. The step is the
+     * resume step if it reported lost events, or 0.
+     */
+    C_PERIOD
   }
 
   /** The state file of a resumed client. The stored code is the position in this list. */

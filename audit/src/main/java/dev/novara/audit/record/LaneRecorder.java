@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * directory, and one resumes from a stored point if its state file is lost.
  */
 final class LaneRecorder implements Recorder {
+  /** Where another library continues the lane. Every earlier step has had all its outcomes. */
+  record Handover(Path laneDirectory, int lane, long step, long incarnation, long nextSequence) {}
+
   private static final int BATCH_SIZE = 16;
 
   /** A lane that is this far behind its schedule offers larger batches, to poll less often. */
@@ -115,16 +118,74 @@ final class LaneRecorder implements Recorder {
   public int offerLoad() {
     long nowNanos = System.nanoTime();
     int workCount = pollClient(nowNanos);
+    int count = takeDueCount(nowNanos);
+    if (count > 0 && isReady()) {
+      offerBatch(count, false);
+    }
+    return workCount + count;
+  }
+
+  /** Returns the size of the next batch of the schedule. */
+  int takeDueCount(long nowNanos) {
     double dueCount = (nowNanos - scheduleNanos) * 1e-9 * trafficShare * load.getRate(nowNanos);
     backlog = Math.min(MAX_BACKLOG, backlog + dueCount);
     scheduleNanos = nowNanos;
     int count =
         backlog >= OVERLOAD_BACKLOG ? OVERLOAD_BATCH_SIZE : Math.min(BATCH_SIZE, (int) backlog);
     backlog -= count;
-    if (count > 0 && isReady()) {
-      offerBatch(count, false);
+    return count;
+  }
+
+  Request drawRequest() {
+    return generator.drawRequest();
+  }
+
+  RecordFile getRecord() {
+    return record;
+  }
+
+  RecordingListener getListener() {
+    return listener;
+  }
+
+  /** Returns whether the present client has had a result after {@code timeNanos}. */
+  boolean hasResultSince(long timeNanos) {
+    return !isRecovering() && listener.getLastAppliedNanos() > Math.max(timeNanos, openNanos);
+  }
+
+  /**
+   * Closes the client and deletes its state file, or returns null while anything is open. The next
+   * client then resumes from the stored point.
+   */
+  @Nullable Handover tryHandOver() {
+    int epoch = client.getCurrentEpoch();
+    if (epoch == 0
+        || isRecovering()
+        || client.hasOpenResults()
+        || client.getDeliveredEventStep() < client.getFinalStep()) {
+      return null;
     }
-    return workCount + count;
+    ResumePoint point = client.getResumePoint();
+    var handover =
+        new Handover(
+            laneDirectories.get(hostIndex),
+            lane,
+            point.getStep(),
+            client.getIncarnation(epoch),
+            client.getNextSequence());
+    storeResumePoint(point);
+    closeClient();
+    IoUtil.deleteIfExists(stateFile.toFile());
+    return handover;
+  }
+
+  void storeResumePoint(ResumePoint point) {
+    ResumePointFile.writePoint(checkpointFile, point);
+  }
+
+  /** Takes the lane back after {@link #tryHandOver}. */
+  void resumeClient() {
+    client = openClient();
   }
 
   @Override
@@ -220,7 +281,7 @@ final class LaneRecorder implements Recorder {
         && Venue.hasResumePoint(lane)
         && nowNanos - resumePointNanos > RESUME_POINT_PERIOD_NANOS) {
       resumePointNanos = nowNanos;
-      ResumePointFile.writePoint(checkpointFile, client.getResumePoint());
+      storeResumePoint(client.getResumePoint());
     }
     boolean isMoveDue =
         laneDirectories.size() > 1
@@ -337,7 +398,7 @@ final class LaneRecorder implements Recorder {
         .orElse(false);
   }
 
-  private boolean isOfLastClient(Path laneDirectory) {
+  boolean isOfLastClient(Path laneDirectory) {
     OptionalLong lastGeneration =
         record.reversed().stream()
             .filter(entry -> entry.kind() == Kind.OPEN)
@@ -360,7 +421,7 @@ final class LaneRecorder implements Recorder {
     if (Venue.hasTradingSession(lane)) {
       IoUtil.deleteIfExists(checkpointFile.toFile());
     } else {
-      ResumePointFile.writePoint(checkpointFile, ResumePoint.ofStep(lastCommonStep + 1));
+      storeResumePoint(ResumePoint.ofStep(lastCommonStep + 1));
       recordResume(lastCommonStep + 1, Files.exists(stateFile));
     }
   }

@@ -81,6 +81,9 @@ public final class RecordCommand implements Callable<Integer> {
           "Never sleeps between polls. It needs a CPU of its own, and the records begin at 3 GiB.")
   private boolean isSpinning;
 
+  @Option(names = "--c-client", description = "Uses the C library for most requests of lane 3.")
+  private boolean hasCClient;
+
   /** Returns the file whose presence makes recorder {@code processIndex} halt in a callback. */
   public static Path getCrashFile(Path directory, int processIndex) {
     return directory.resolve("crash-" + processIndex);
@@ -113,16 +116,16 @@ public final class RecordCommand implements Callable<Integer> {
         IntStream.range(0, venue.getClientCount())
             .filter(l -> l % processCount == processIndex && l != skippedLane)
             .toArray()) {
-      recorders.add(
-          venue.isRemoteClient(lane)
-              ? new RemoteRecorder(cluster, directory, lane, seed, loadCycle)
-              : new LaneRecorder(
-                  cluster,
-                  directory,
-                  lane,
-                  seed,
-                  loadCycle,
-                  isSpinning ? SPINNING_PREALLOCATED_BYTES : 0));
+      if (venue.isRemoteClient(lane)) {
+        recorders.add(new RemoteRecorder(cluster, directory, lane, seed, loadCycle));
+      } else {
+        long preallocatedBytes = isSpinning ? SPINNING_PREALLOCATED_BYTES : 0;
+        var recorder =
+            new LaneRecorder(cluster, directory, lane, seed, loadCycle, preallocatedBytes);
+        boolean isCLane =
+            hasCClient && Venue.hasResumePoint(lane) && !Venue.hasTradingSession(lane);
+        recorders.add(isCLane ? new CLaneRecorder(recorder) : recorder);
+      }
     }
     Path recoveryCrashFile = getRecoveryCrashFile(directory, processIndex);
     int crashCount = (int) recoveryCrashFile.toFile().length();
