@@ -163,6 +163,12 @@ final class LaneTracker implements LaneListener {
     return queryStep >= 0 && client.getDeliveredEventStep() >= queryStep;
   }
 
+  /** Returns true while a response has changed an order that the feed has yet to deliver. */
+  boolean hasUnknownTarget() {
+    return !resultChanges.isEmpty()
+        && trackers.values().stream().anyMatch(OrderTracker::hasPlaceholder);
+  }
+
   Checkpoint createCheckpoint(OrderClient client) {
     ResumePoint point = client.getResumePoint();
     checkpointStep = Math.max(point.getStep(), checkpointStep);
@@ -200,9 +206,7 @@ final class LaneTracker implements LaneListener {
     int removedQuantity =
         response.getStatus() == ResponseStatus.REJECTED ? 0 : response.getRemovedQuantity();
     TrackedOrder target =
-        removedQuantity == 0
-            ? null
-            : tracker.findOrder(response.getTargetOrderId(), Long.MAX_VALUE);
+        removedQuantity == 0 ? null : tracker.findOrAddTarget(response.getTargetOrderId());
     resultChanges.add(applyChange(target, new Change(-removedQuantity)));
     TrackedOrder order = null;
     if (response.getResultCode() == ResultCode.RESTING || response.isPending()) {
@@ -210,6 +214,7 @@ final class LaneTracker implements LaneListener {
       order =
           tracker.addOrder(
               response.getClientOrderId(), side, response.getPrice(), response.getStep());
+      order.sideSource = target == null ? null : target.findPlaceholder();
     }
     resultChanges.add(applyChange(order, new Change(response.getRestingQuantity())));
   }

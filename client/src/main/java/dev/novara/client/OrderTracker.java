@@ -22,6 +22,7 @@ public final class OrderTracker {
   /** The step of the queried page that ends at each id. */
   private final NavigableMap<Long, Long> pageSteps = new TreeMap<>();
 
+  private int placeholderCount;
   private long provisionalPosition;
   private long finalPosition;
   private long lastOrderId;
@@ -45,7 +46,7 @@ public final class OrderTracker {
   /** Returns the resting orders after all responses and events, final or not, oldest first. */
   public List<TrackedOrder> getOpenOrders() {
     return orders.values().stream()
-        .filter(order -> order.quantity > 0)
+        .filter(TrackedOrder::isOpen)
         .sorted(Comparator.comparingLong(order -> order.creationIndex))
         .toList();
   }
@@ -53,7 +54,7 @@ public final class OrderTracker {
   /** Returns the resting order with {@code clientOrderId}, or null. */
   public @Nullable TrackedOrder findOpenOrder(long clientOrderId) {
     TrackedOrder order = orders.get(clientOrderId);
-    return order != null && order.quantity > 0 ? order : null;
+    return order != null && order.isOpen() ? order : null;
   }
 
   /** Returns a client order id above all that the firm is known to have used, and reserves it. */
@@ -96,7 +97,31 @@ public final class OrderTracker {
           addOrder(request.orderId(), request.side(), request.price(), request.step());
       order.quantity = request.restingQuantity();
       order.awaitsCompletion = request.isPending();
+      TrackedOrder previous = order.previous;
+      if (previous != null && previous.isPlaceholder) {
+        previous.setSide(request.side());
+        removeOrder(previous);
+        moveChanges(previous, order);
+      }
     }
+  }
+
+  /**
+   * Returns the target of a response. A response can overtake the feed's record of another
+   * program's order, so an unknown target gets a placeholder until that record or the outcome.
+   */
+  TrackedOrder findOrAddTarget(long targetId) {
+    TrackedOrder target = orders.get(targetId);
+    if (target == null) {
+      target = addOrder(targetId, Side.BUY, 0, Long.MAX_VALUE);
+      target.isPlaceholder = true;
+      placeholderCount++;
+    }
+    return target;
+  }
+
+  boolean hasPlaceholder() {
+    return placeholderCount > 0;
   }
 
   /** Adds an order without quantity. It hides one whose id was revoked or reset. */
@@ -123,11 +148,15 @@ public final class OrderTracker {
     TrackedOrder previous = order.previous;
     removeOrder(order);
     if (previous != null) {
-      previous.quantity += order.quantity;
-      previous.openChangeCount += order.openChangeCount;
-      order.replacement = previous;
+      moveChanges(order, previous);
       removeIfClosed(previous);
     }
+  }
+
+  private static void moveChanges(TrackedOrder source, TrackedOrder target) {
+    target.quantity += source.quantity;
+    target.openChangeCount += source.openChangeCount;
+    source.replacement = target;
   }
 
   void removeIfClosed(TrackedOrder order) {
@@ -138,6 +167,10 @@ public final class OrderTracker {
 
   @SuppressWarnings("ReferenceEquality") // Each order is one object.
   private void removeOrder(TrackedOrder order) {
+    if (order.isPlaceholder) {
+      order.isPlaceholder = false;
+      placeholderCount--;
+    }
     TrackedOrder newer = orders.get(order.getClientOrderId());
     if (newer == order) {
       orders.compute(order.getClientOrderId(), (_, _) -> order.previous);

@@ -11,7 +11,7 @@ public final class TrackedOrder {
   final long creationIndex;
 
   private final long clientOrderId;
-  private final Side side;
+  private Side side;
   private final int price;
 
   /** It can leave the range of an int while the revocations of a failover are outstanding. */
@@ -23,10 +23,22 @@ public final class TrackedOrder {
   /** Whether it is another program's long order, whose resting quantity is still unknown. */
   boolean awaitsCompletion;
 
+  /**
+   * Whether it only collects the changes to another program's order that the feed has yet to
+   * deliver. Its side and price are unknown.
+   */
+  boolean isPlaceholder;
+
+  /** The order that this one has replaced, directly or not, while that was a placeholder. */
+  @Nullable TrackedOrder sideSource;
+
   /** An older order with the same id, which was reset or revoked, until that one is closed. */
   @Nullable TrackedOrder previous;
 
-  /** The {@link #previous} order once this one was revoked. It has taken over the changes. */
+  /**
+   * The order that has taken over the changes: the {@link #previous} one once this one was revoked,
+   * or the one for which this was a placeholder.
+   */
   @Nullable TrackedOrder replacement;
 
   TrackedOrder(long clientOrderId, Side side, int price, long firstEventStep, long creationIndex) {
@@ -42,7 +54,21 @@ public final class TrackedOrder {
   }
 
   public Side getSide() {
-    return side;
+    return sideSource == null ? side : sideSource.side;
+  }
+
+  void setSide(Side side) {
+    this.side = side;
+  }
+
+  /** Returns the placeholder for whose side this order waits, or null. */
+  @Nullable TrackedOrder findPlaceholder() {
+    TrackedOrder source = sideSource == null ? this : sideSource;
+    return source.isPlaceholder ? source : null;
+  }
+
+  boolean isOpen() {
+    return quantity > 0 && findPlaceholder() == null;
   }
 
   public int getPrice() {
@@ -61,6 +87,6 @@ public final class TrackedOrder {
 
   @Override
   public String toString() {
-    return "%s %d@%d with id %d".formatted(side, getQuantity(), price, clientOrderId);
+    return "%s %d@%d with id %d".formatted(getSide(), getQuantity(), price, clientOrderId);
   }
 }

@@ -179,6 +179,7 @@ public final class TradingSession implements AutoCloseable {
    */
   public boolean isReady() {
     return isLoaded
+        && !tracker.hasUnknownTarget()
         && client.getConnectionState() == ConnectionState.CONNECTED
         && (client instanceof LaneClient lane
             ? lane.canOfferOrder()

@@ -30,6 +30,7 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
   private final List<Runnable> queryTasks = new ArrayList<>();
   private final List<String> lines = new ArrayList<>();
   private final List<Long> revokedIds = new ArrayList<>();
+  private final ScriptedFeed feed = new ScriptedFeed(venue, 0, () -> 7);
   private LaneClient client;
 
   @BeforeEach
@@ -39,11 +40,7 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
     var listener = new TrackingListener(tracker, retrier, this);
     client =
         venue.openClient(
-            0,
-            0,
-            venue.allocateState(createOptions()),
-            listener,
-            createOptions().setFeed(new ScriptedFeed(venue, 0, () -> 7)));
+            0, 0, venue.allocateState(createOptions()), listener, createOptions().setFeed(feed));
   }
 
   @Test
@@ -118,6 +115,54 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
     pollTracker();
     assertOrders("SELL 40@100 with id 1", "SELL 5@99 with id 3");
     assertThat(tracker.getTracker(0).takeNextOrderId()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void changesOrdersOfAnotherHostBeforeTheFeedHasDeliveredThem(boolean isRevoked) {
+    pollTracker();
+    queryTasks.removeFirst().run();
+    pollTracker();
+    feed.setReachable(false);
+    venue.failOver(1, 0, 1);
+    venue.publishFinality();
+    runTicks(12);
+    maker.restart(1);
+    taker.restart(1);
+    for (int id = 2; id <= 4; id++) {
+      send(maker, request.setOrder(0, id, LIMIT, SELL, 95 + id, 5));
+    }
+    send(taker, request.setOrder(1, 1, MARKET, BUY, 0, 2));
+    venue.failOver(0, 0, 5);
+    venue.publishFinality();
+    pollTracker();
+    client.offer(request.setCancel(0, 11, 2));
+    client.offer(request.setReduce(0, 12, 3, 1));
+    client.offer(request.setReplace(0, 13, 4, 106, 7));
+    client.offer(request.setReplace(0, 14, 13, 107, 8));
+    pollTracker();
+    assertThat(venue.log.getLastStep()).isEqualTo(9);
+    assertOrders("SELL 50@100 with id 1");
+    assertThat(tracker.hasUnknownTarget()).isTrue();
+
+    if (isRevoked) {
+      venue.failOver(0, 1, 5);
+    }
+    venue.finalizeAll();
+    feed.setReachable(true);
+    pollTracker();
+    assertThat(tracker.hasUnknownTarget()).isFalse();
+    assertThat(tracker.getTracker(0).getOpenOrders())
+        .allMatch(TrackedOrder::isFinal)
+        .map(String::valueOf)
+        .containsExactlyInAnyOrderElementsOf(
+            isRevoked
+                ? List.of(
+                    "SELL 50@100 with id 1",
+                    "SELL 3@97 with id 2",
+                    "SELL 5@98 with id 3",
+                    "SELL 5@99 with id 4")
+                : List.of("SELL 50@100 with id 1", "SELL 4@98 with id 3", "SELL 8@107 with id 14"));
   }
 
   @Test
