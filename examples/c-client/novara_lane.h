@@ -360,6 +360,13 @@ static inline bool novara_internal_is_directory_replaced(const struct novara_lan
   return fstat(lane->finality_descriptor, &status) == 0 && status.st_nlink == 0;
 }
 
+/* Shows the sequencers that the lane waits for a responder. Returns `status` if one can come. */
+static inline enum novara_status novara_internal_report_send_attempt(struct novara_lane *lane,
+                                                                     enum novara_status status) {
+  novara_internal_store(lane->events.address, 40, (uint64_t)novara_read_clock());
+  return novara_internal_is_directory_replaced(lane) ? NOVARA_DIRECTORY_REPLACED : status;
+}
+
 /*
  * Enqueues `request`, or returns NOVARA_RING_FULL, NOVARA_CLOSED_INTERVAL or
  * NOVARA_DIRECTORY_REPLACED.
@@ -373,9 +380,7 @@ static inline enum novara_status novara_offer(struct novara_lane *lane,
   uint64_t interval = novara_internal_load(lane->control.address, 512);
   if (((uint64_t)now_nanos - (interval >> 20)) << 20 >> 20 < (interval & 0xFFFFF) ||
       now_nanos - lane->cutoff_nanos > lane->bound_nanos * 5 / 4) {
-    novara_internal_store(lane->events.address, 40, (uint64_t)now_nanos);
-    return novara_internal_is_directory_replaced(lane) ? NOVARA_DIRECTORY_REPLACED
-                                                       : NOVARA_CLOSED_INTERVAL;
+    return novara_internal_report_send_attempt(lane, NOVARA_CLOSED_INTERVAL);
   }
 
   uint64_t slot_index = lane->seat == NOVARA_INTERNAL_NO_SEAT ? 0 : lane->seat;
@@ -446,8 +451,7 @@ static inline enum novara_status novara_poll_response(struct novara_lane *lane,
                  novara_read_clock() - request->timestamp > lane->bound_nanos;
   if (is_late) novara_internal_read_decision(lane);
   if (request->timestamp > lane->cutoff_nanos) {
-    return is_late && novara_internal_is_directory_replaced(lane) ? NOVARA_DIRECTORY_REPLACED
-                                                                  : NOVARA_NOT_READY;
+    return is_late ? novara_internal_report_send_attempt(lane, NOVARA_NOT_READY) : NOVARA_NOT_READY;
   }
 
   uint64_t word = novara_internal_load(request->slot, 40);

@@ -586,6 +586,9 @@ public final class LaneClient implements OrderClient {
     finality.updateIsCurrent(nowNanos, session.getHeartbeatTimeoutNanos());
     receiver.getStartPosition().initialize();
     session.exchangeHeartbeats(nowNanos, state.eventStep);
+    if (channel.getFirstUndelivered() != channel.getNextSequence()) {
+      session.publishSendAttempt(nowNanos);
+    }
     if (feed == null && finality.isCurrent() && receiver.isCaughtUp()) {
       state.skipBootCheck(bootId);
     }

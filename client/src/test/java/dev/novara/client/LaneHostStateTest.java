@@ -26,6 +26,19 @@ final class LaneHostStateTest extends ClientStartFixture {
   }
 
   @Test
+  void eachHeartbeatWithAnUnansweredRequestChangesTheSessionRecord() {
+    settle();
+    SessionRecord record = venue.getEventFiles().getSessionRecord(0);
+    assertThat(client.offer(createOrder())).isEqualTo(OfferResult.ENQUEUED);
+    for (int count = 0; count < 2; count++) {
+      long lastWord = record.getRefusalWord();
+      venue.clock.advance(ScriptedVenue.FINALITY_BOUND_NANOS);
+      client.poll();
+      assertThat(record.getRefusalWord()).isNotEqualTo(lastWord);
+    }
+  }
+
+  @Test
   void heartbeatsOfAnEarlierBootWithALongerUptimeDoNotConnectAClient() {
     venue.clock.advance(1000L * ScriptedVenue.FINALITY_BOUND_NANOS);
     settle();

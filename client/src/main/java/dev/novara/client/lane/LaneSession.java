@@ -65,6 +65,11 @@ public final class LaneSession {
     registration.publishHeartbeat(nowNanos);
   }
 
+  /** Keeps a client that waits for a responder among the senders, which the lead follows. */
+  public void publishSendAttempt(long nowNanos) {
+    record.publishRefusal(nowNanos);
+  }
+
   /** Tells the sequencers that no client reads the lane's events or waits for a registration. */
   public void publishExit(boolean hasUnansweredRequests) {
     if (hasUnansweredRequests) {
