@@ -33,9 +33,7 @@ and all its three tests fail if the sequencer ignores the ids.
 ## Two commands at once
 
 "One content for each version" leaves five replicas split between two contents, and resolving that is another consensus protocol. Instead, the entries of one member are totally ordered, and a process adopts only a list that takes no entry back.
-Two lists can then be incomparable, but each command first merges what the replicas have. A version is a time, so that a repeated command wins over a lost attempt.
-
-The exception is a list with a later operator key, which always wins. Otherwise a thief could give one replica an entry that blocks the rotation there for ever.
+Two lists can then be incomparable, but each command first merges what the replicas have. Versions were first times, and a later operator key always won. Both lost final steps, and [rounds](member-list-rounds.md) replaced them.
 
 ## The keys of firms
 
@@ -46,7 +44,7 @@ A firm's key derives from the pair keys of the operator and each replica, so a n
 | Keep those five secrets for ever | Rejected. The thief of any old replica key could read every feed at its successor, for ever. |
 | New secrets at once | Rejected. Each replacement would need a new file at every firm before the next one. |
 | The secrets in the list, encrypted for each holder | Rejected. A merge across a rotation of the operator's key would have to encrypt them again with a retired key. |
-| **The secret that was current at the key's key step** | Chosen. A key step is already a time, so old keys keep working, and `key replace` moves a firm to the new secret. |
+| **The secret that was current at the key's key step** | Chosen. Key steps and versions have one order, so old keys keep working, and `key replace` moves a firm to the new secret. |
 
 ## Spreading the list
 
@@ -99,5 +97,4 @@ Firms do not learn a new address from the cluster. The binary protocol could tak
 ## Limits
 
 - A cluster of 0.5.0 has no verification key of the operator. Its X25519 key could sign, but that needs curve code that no library of ours offers. `public.keys` must be copied once instead.
-- A host whose `members` is overwritten by an older copy while its replica keeps its disk looks like one that never confirmed.
 - Retired keys verify certificates of any step. A thief could backdate a statement, so a time limit would add little.

@@ -11,6 +11,7 @@ import dev.novara.platform.thread.RealTimePriority;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.MemberListCopy;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
@@ -79,11 +80,13 @@ public final class ReplicaProcess implements AutoCloseable {
       UnaryOperator<Disk> diskDecorator) {
     NanoClock clock = SystemNanoClock.INSTANCE;
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
+    Path path = config.replicas().get(index).directory();
+    var memberListCopy = new MemberListCopy(config.keyDirectory(), path);
+    memberListCopy.restoreList();
     Credentials credentials = keys.loadCredentials(Principal.ofReplica(index));
     credentials.setReplacementHandler(
         cause -> AgentThreads.haltProcess(Thread.currentThread(), cause));
     var identity = new ReplicaIdentity(keys.getClusterId(), index, config.venue());
-    Path path = config.replicas().get(index).directory();
     if (Files.notExists(path)) {
       keys.checkRootIsOwner(index);
     }
@@ -96,6 +99,7 @@ public final class ReplicaProcess implements AutoCloseable {
       directory.acceptLostSteps(lastLostStep);
     }
     fileSystemDisk.createSpareArchive();
+    memberListCopy.followList(credentials);
     if (config.idleMode() == IdleMode.SPIN) {
       directory.enableZeroedFiles(path.toFile()::getUsableSpace, BURST_STEP_COUNT);
     }

@@ -15,6 +15,7 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.MemberList;
 import dev.novara.protocol.net.Principal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,7 +56,7 @@ final class KeyIssuer {
 
   /** Revokes all keys of the holder, and returns the key step of its next one. */
   long revokeKey() {
-    return revokeKey(findCurrentKeyStep(), readTimeMicros(), 0);
+    return revokeKey(findCurrentKeyStep(), createKeyStep(readTimeMicros()), 0);
   }
 
   private long revokeKey(long knownKeyStep, long lowerBound, long grantEndBit) {
@@ -243,8 +244,17 @@ final class KeyIssuer {
     return firstStep.isEmpty() ? MIN_TIME_KEY_STEP : findRestoredBound(firstStep.getAsLong());
   }
 
-  /** Returns the time of the oldest step since {@code firstStep} that a replica still has. */
   private long findRestoredBound(long firstStep) {
+    return createKeyStep(findRestoredTimeMicros(firstStep));
+  }
+
+  /** Returns a key step that selects the current issuing secrets, whatever the time. */
+  private long createKeyStep(long timeMicros) {
+    return waitForCurrentMembers().createKeyStep(timeMicros);
+  }
+
+  /** Returns the time of the oldest step since {@code firstStep} that a replica still has. */
+  private long findRestoredTimeMicros(long firstStep) {
     try (FeedQueries queries = access.openQueries()) {
       if (queries.getFinalStep() < firstStep) {
         submitNeutralStep();
@@ -306,8 +316,13 @@ final class KeyIssuer {
     issueKey(keyStep);
   }
 
-  /** A key that derives from an outdated member list would not work at each replica. */
   private void issueKey(long keyStep) {
+    waitForCurrentMembers();
+    keys.updateKey(holder, keyStep);
+  }
+
+  /** A key that derives from an outdated member list would not work at each replica. */
+  private MemberList waitForCurrentMembers() {
     long deadlineNanos = System.nanoTime() + control.getTimeout().toNanos();
     while (keys.readMembers().getVersion() < access.credentials().getHighestServerVersion()) {
       if (System.nanoTime() - deadlineNanos > 0) {
@@ -319,7 +334,7 @@ final class KeyIssuer {
       findCurrentKeyStep();
       LockSupport.parkNanos(POLL_NANOS);
     }
-    keys.updateKey(holder, keyStep);
+    return keys.readMembers();
   }
 
   private long findCurrentKeyStep() {

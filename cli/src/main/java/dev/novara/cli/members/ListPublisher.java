@@ -4,6 +4,7 @@ import dev.novara.cluster.command.ControlSender;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.net.ListConfirmations;
 import dev.novara.protocol.net.MemberEditor;
 import dev.novara.protocol.net.MemberList;
 import dev.novara.protocol.net.Principal;
@@ -36,12 +37,9 @@ final class ListPublisher {
    * The state after a publication. It omits the member that is being changed.
    *
    * @param outdatedServers those that run, and still use another list
+   * @param retiredServers those with a conflicting list that a revoked operator key has signed
    */
-  record Result(Set<Principal> currentReplicas, List<Principal> outdatedServers) {
-    String formatOutdatedServers() {
-      return outdatedServers.stream().map(Principal::getName).collect(Collectors.joining(", "));
-    }
-  }
+  record Result(List<Principal> outdatedServers, List<Principal> retiredServers) {}
 
   @FunctionalInterface
   private interface ServerCall<T> {
@@ -70,63 +68,63 @@ final class ListPublisher {
     this.timeout = timeout;
   }
 
-  /** Adds to the editor's list each change that only the servers know. */
+  /** Starts a round of the editor, with each change that a quorum of the replicas knows. */
   void collectChanges() {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    var confirmations = new ListConfirmations(target);
     Map<Principal, MemberList> lists = callServers(editor::exchangeLists);
-    while (selectOtherReplicas(lists.keySet()).size() < Limits.QUORUM_SIZE
-        && !selectOtherReplicas(slowServers).isEmpty()
+    while (confirmations.countOtherReplicas(lists.keySet()) < Limits.QUORUM_SIZE
+        && confirmations.countOtherReplicas(slowServers) > 0
         && System.nanoTime() - deadlineNanos < 0) {
       silentServers.clear();
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
       lists = callServers(editor::exchangeLists);
     }
-    checkQuorum(selectOtherReplicas(lists.keySet()), "answer");
-    editor.mergeLists(lists.values());
+    checkQuorum(confirmations.countOtherReplicas(lists.keySet()), "answer");
+    editor.startRound(lists.values());
   }
 
   /**
-   * Returns once three replicas besides the target have flushed the list. It waits up to the
-   * timeout for all other running servers.
+   * Returns once three replicas besides the target have flushed the editor's list, with its
+   * proposal. It waits up to the timeout for all other running servers.
    */
   Result publishList() {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    Map<Principal, Long> previousVersions = Map.of();
-    try (var sender = new ControlSender(config, (int) timeout.toSeconds())) {
-      while (true) {
-        Map<Principal, Long> versions = callServers(this::sendList);
-        long version = editor.getList().getVersion();
-        // A replica that has lost its disk since its first answer must have given that answer again
-        // after those of the others.
-        Set<Principal> currentReplicas = selectOtherReplicas(versions.keySet());
-        Map<Principal, Long> firstVersions = previousVersions;
-        currentReplicas.removeIf(
-            replica ->
-                versions.getOrDefault(replica, 0L) != version
-                    || firstVersions.getOrDefault(replica, 0L) != version);
-        boolean hasQuorum = currentReplicas.size() >= Limits.QUORUM_SIZE;
-        List<Principal> outdatedServers = new ArrayList<>(versions.keySet());
-        outdatedServers.removeIf(server -> versions.getOrDefault(server, 0L) == version);
-        if (hasQuorum) {
-          sender.readReports().stream()
-              .filter(report -> report.getMembersVersion() != version)
-              .forEach(
-                  report -> outdatedServers.add(Principal.ofSequencer(report.getSequencerIndex())));
-        } else if (!previousVersions.isEmpty() || versions.isEmpty()) {
-          silentServers.clear();
-        }
-        outdatedServers.removeIf(target::equals);
-        if ((hasQuorum && outdatedServers.isEmpty()) || System.nanoTime() - deadlineNanos > 0) {
-          checkQuorum(
-              currentReplicas,
-              "have stored the member list"
-                  + (outdatedServers.isEmpty() ? "" : " (" + ADOPTION_ADVICE + ")"));
-          return new Result(currentReplicas, outdatedServers);
-        }
-        previousVersions = versions;
-        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    var confirmations = new ListConfirmations(target);
+    for (boolean isRepeated = false; ; isRepeated = true) {
+      Map<Principal, MemberList> lists = callServers(editor::exchangeLists);
+      editor.mergeLists(lists.values());
+      MemberList list = editor.getOfferedList();
+      // Only the handshake authenticates the version that the server has.
+      lists = selectAuthenticLists(lists, list);
+      confirmations.addAnswers(lists, list);
+      var result = new Result(new ArrayList<>(), new ArrayList<>());
+      lists.forEach(
+          (server, serverList) -> {
+            if (!serverList.equals(list) && !server.equals(target)) {
+              (editor.isSignerRetired(serverList) ? result.retiredServers : result.outdatedServers)
+                  .add(server);
+            }
+          });
+      if (confirmations.hasQuorum()) {
+        editor.onListConfirmed();
+        result.outdatedServers.addAll(listOutdatedSequencers(list));
+      } else if (isRepeated || lists.isEmpty()) {
+        silentServers.clear();
       }
+      boolean isComplete = result.outdatedServers.isEmpty();
+      if ((confirmations.hasQuorum() && isComplete) || System.nanoTime() - deadlineNanos > 0) {
+        checkQuorum(
+            confirmations.getReplicaCount(),
+            "have stored the member list" + (isComplete ? "" : " (" + ADOPTION_ADVICE + ")"));
+        return result;
+      }
+      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
     }
+  }
+
+  static String formatNames(List<Principal> servers) {
+    return servers.stream().map(Principal::getName).collect(Collectors.joining(", "));
   }
 
   /** Lets a replaced server stop, if it still runs at its former {@code address}. */
@@ -138,26 +136,37 @@ final class ListPublisher {
     }
   }
 
-  /** Only the handshake authenticates the version that the server has. */
-  private long sendList(Principal server, InetSocketAddress address) throws IOException {
-    long claimedVersion = editor.exchangeLists(server, address).getVersion();
-    return claimedVersion == editor.getList().getVersion()
-        ? ServerProbe.run(editor.getCredentials(), address, server, PROBE_TIMEOUT).membersVersion()
-        : 0;
+  /** Omits each server that claims to have {@code expected}, but does not prove its version. */
+  private Map<Principal, MemberList> selectAuthenticLists(
+      Map<Principal, MemberList> lists, MemberList expected) {
+    return callServers(
+        (server, address) -> {
+          MemberList list = lists.getOrDefault(server, MemberList.EMPTY);
+          return !list.equals(expected)
+                  || ServerProbe.run(editor.getCredentials(), address, server, PROBE_TIMEOUT)
+                          .membersVersion()
+                      == expected.getVersion()
+              ? list
+              : MemberList.EMPTY;
+        });
   }
 
-  private Set<Principal> selectOtherReplicas(Set<Principal> servers) {
-    return servers.stream()
-        .filter(server -> server.role() == Role.REPLICA && !server.equals(target))
-        .collect(Collectors.toCollection(HashSet::new));
+  private List<Principal> listOutdatedSequencers(MemberList list) {
+    try (var sender = new ControlSender(config, (int) timeout.toSeconds())) {
+      return sender.readReports().stream()
+          .filter(report -> report.getMembersVersion() != list.getVersion())
+          .map(report -> Principal.ofSequencer(report.getSequencerIndex()))
+          .filter(sequencer -> !sequencer.equals(target))
+          .toList();
+    }
   }
 
-  private void checkQuorum(Set<Principal> replicas, String condition) {
-    if (replicas.size() < Limits.QUORUM_SIZE) {
+  private void checkQuorum(int replicaCount, String condition) {
+    if (replicaCount < Limits.QUORUM_SIZE) {
       throw new NovaraException(
           "only %d replicas%s %s, but a quorum needs %d; check 'novara status', and repeat the command"
               .formatted(
-                  replicas.size(),
+                  replicaCount,
                   target.role() == Role.REPLICA ? " besides " + target.getName() : "",
                   condition,
                   Limits.QUORUM_SIZE));

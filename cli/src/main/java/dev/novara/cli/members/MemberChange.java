@@ -5,35 +5,44 @@ import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.ControlSender;
 import dev.novara.consensus.messages.SequencerReport;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.Limits;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.feed.ReplicaState;
-import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.net.MemberEditor;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.AtomicFiles;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.agrona.concurrent.SystemEpochMicroClock;
 
 /** The steps that every change of one member takes. Each can be repeated. */
 final class MemberChange implements AutoCloseable {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final ClusterConfig config;
   private final Principal target;
   private final Duration timeout;
   private final MemberEditor editor;
   private final ListPublisher publisher;
-  private boolean hasPinnedLead;
+
+  /** Names the sequencer that a command has pinned, so that a repetition ends that pin too. */
+  private final Path pinPath;
 
   MemberChange(ClusterConfig config, Principal target, Duration timeout) {
     this.config = config;
     this.target = target;
     this.timeout = timeout;
+    pinPath = config.keyDirectory().resolve(".member-pin");
     editor = MemberEditor.open(config.keyDirectory(), new SystemEpochMicroClock());
     publisher = new ListPublisher(config, editor, target, timeout);
   }
@@ -42,30 +51,27 @@ final class MemberChange implements AutoCloseable {
     return editor;
   }
 
-  /** Brings all running servers to one list. That shows that they can also adopt the next. */
+  /** Brings all running servers to a new list. That shows that they can also adopt the next. */
   void synchronizeServers() {
     publisher.collectChanges();
     ListPublisher.Result result = publisher.publishList();
     if (!result.outdatedServers().isEmpty()) {
       throw new NovaraException(
           "nothing has changed, because %s cannot adopt a member list: %s"
-              .formatted(result.formatOutdatedServers(), ListPublisher.ADOPTION_ADVICE));
+              .formatted(
+                  ListPublisher.formatNames(result.outdatedServers()),
+                  ListPublisher.ADOPTION_ADVICE));
+    }
+    if (!editor.ownsRound()) {
+      throw new NovaraException(
+          "nothing has changed, because another 'novara member' command is running; repeat yours");
     }
   }
 
   /** Refuses if the venue cannot trade without the target, and moves the lead away from it. */
   void prepareAbsence() {
     switch (target.role()) {
-      case REPLICA -> {
-        // A paused replica delays the query by its whole timeout, so a short one comes first.
-        if (findQuorumDeficit(STATUS_TIMEOUT).isPresent()) {
-          findQuorumDeficit(timeout)
-              .ifPresent(
-                  message -> {
-                    throw new NovaraException(message);
-                  });
-        }
-      }
+      case REPLICA -> waitForOtherReplicas();
       case SEQUENCER -> moveLead();
       default -> {}
     }
@@ -74,15 +80,12 @@ final class MemberChange implements AutoCloseable {
   /** Returns once the old key can complete no quorum. */
   void publishChange() {
     ListPublisher.Result result = publisher.publishList();
-    if (!result.outdatedServers().isEmpty()) {
+    List<Principal> servers =
+        Stream.concat(result.outdatedServers().stream(), result.retiredServers().stream()).toList();
+    if (!servers.isEmpty()) {
       System.err.printf(
           "%s did not adopt the member list in time. Check its log.%n",
-          result.formatOutdatedServers());
-    }
-    if (hasPinnedLead) {
-      try (var sender = openSender()) {
-        sender.sendUnpin();
-      }
+          ListPublisher.formatNames(servers));
     }
   }
 
@@ -98,31 +101,51 @@ final class MemberChange implements AutoCloseable {
 
   @Override
   public void close() {
-    editor.close();
+    try (editor) {
+      endPin();
+    }
   }
 
-  /**
-   * After a power loss no replica is synced, and the cluster may be waiting for this very
-   * replacement.
-   */
-  private Optional<String> findQuorumDeficit(Duration queryTimeout) {
+  private void endPin() {
+    if (!Files.exists(pinPath)) {
+      return;
+    }
+    try (var sender = openSender()) {
+      String pinnedIndex = Files.readString(pinPath);
+      if (sender.readReports().stream()
+          .filter(SequencerReport::isPinned)
+          .anyMatch(report -> pinnedIndex.equals(Integer.toString(report.getSequencerIndex())))) {
+        sender.sendUnpin();
+      }
+      Files.delete(pinPath);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot use " + pinPath, exception);
+    }
+  }
+
+  private void waitForOtherReplicas() {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    var check = new AbsenceCheck(target.index(), this::submitNeutralStep);
+    // A paused replica delays each query by its whole timeout.
     try (FeedQueries queries =
-        FeedAccess.load(config, Principal.OPERATOR, queryTimeout).openQueries()) {
-      List<FeedQueries.StatusResult> results = queries.getStatuses();
-      List<ReplicaStatus> others =
-          results.stream()
-              .filter(result -> result.replicaIndex() != target.index())
-              .flatMap(result -> Stream.ofNullable(result.status()))
-              .toList();
-      long syncedCount =
-          others.stream().filter(status -> status.state() == ReplicaState.SYNCED).count();
-      boolean isOnlyOneDown =
-          results.get(target.index()).status() == null && others.size() == Limits.REPLICA_COUNT - 1;
-      return syncedCount >= Limits.QUORUM_SIZE || isOnlyOneDown
-          ? Optional.empty()
-          : Optional.of(
-              "nothing has changed, because only %d replicas besides %s are synced, but a quorum needs %d"
-                  .formatted(syncedCount, target.getName(), Limits.QUORUM_SIZE));
+        FeedAccess.load(config, Principal.OPERATOR, STATUS_TIMEOUT).openQueries()) {
+      for (int count = 1; ; count++) {
+        Optional<String> deficit = check.findDeficit(queries.getQuorum());
+        if (deficit.isEmpty()) {
+          return;
+        }
+        if (count > 1 && System.nanoTime() - deadlineNanos > 0) {
+          throw new NovaraException(deficit.get());
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  /** Returns a new final step that changes nothing, because firm 0 always exists. */
+  private long submitNeutralStep() {
+    try (var sender = openSender()) {
+      return sender.sendControl(ControlStep.create(ControlKind.ADD_FIRM, 0)).step();
     }
   }
 
@@ -148,8 +171,11 @@ final class MemberChange implements AutoCloseable {
                       new NovaraException(
                           "nothing has changed, because %s leads, and no standby is ready"
                               .formatted(target.getName())));
+      AtomicFiles.replaceDurably(
+          pinPath, file -> Files.writeString(file, Integer.toString(standby.getSequencerIndex())));
       sender.sendPin(standby.getSequencerIndex());
-      hasPinnedLead = true;
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot write " + pinPath, exception);
     }
   }
 

@@ -13,12 +13,12 @@ import dev.novara.protocol.net.MemberEditor;
 import dev.novara.protocol.net.MemberEntry;
 import dev.novara.protocol.net.MemberEntry.Address;
 import dev.novara.protocol.net.MemberList;
+import dev.novara.protocol.net.MemberVersions;
 import dev.novara.protocol.net.Principal;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -35,9 +35,17 @@ public final class MemberCommand {
   void replaceServer(
       @Mixin ControlOptions control,
       @Parameters(paramLabel = "NAME", description = "The server, such as replica2.") String name,
-      @Mixin AddressOptions address) {
+      @Mixin AddressOptions address,
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Replaces a lost replica although it may have the last copy of a final step.")
+          boolean acceptsDataLoss) {
     ClusterConfig config = control.readConfig();
     Member member = Members.getMember(config, name);
+    if (acceptsDataLoss && member.role() != Role.REPLICA) {
+      throw new NovaraException("--accept-data-loss applies only to a replica, not to " + name);
+    }
     Principal server = member.toPrincipal();
     var clusterFile = new ClusterFileEditor(control.getConfigFile());
     try (var change = new MemberChange(config, server, control.getTimeout())) {
@@ -47,7 +55,9 @@ public final class MemberCommand {
       List<Address> addresses = move.listAddresses(editor.getList().getEntry(server));
       if (!editor.hasPendingKey(server) || !addresses.isEmpty()) {
         move.checkOtherSequencersAreStopped(change::readReports);
-        change.prepareAbsence();
+        if (!acceptsDataLoss) {
+          change.prepareAbsence();
+        }
         editor.changeKey(server, true, addresses);
       }
       change.publishChange();
@@ -83,6 +93,17 @@ public final class MemberCommand {
             : Members.getMember(config, name).toPrincipal();
     try (var change = new MemberChange(config, holder, control.getTimeout())) {
       change.synchronizeServers();
+      if (change.getEditor().getList().getEntry(holder).isRemoved()) {
+        throw new NovaraException(
+            "%s is removed, and its key is already revoked; 'novara member replace' brings it back"
+                .formatted(name));
+      }
+      if (holder.equals(Principal.OPERATOR) && change.getEditor().hasUnpublishedOperatorKey()) {
+        // The key of the interrupted command may have been stolen since, so another one follows it.
+        change.getEditor().changeKey(holder, false, List.of());
+        change.publishChange();
+        change.synchronizeServers();
+      }
       if (change.getEditor().hasPendingKey(holder)) {
         throw new NovaraException(
             "the replacement of %s is incomplete; repeat that command first".formatted(name));
@@ -221,7 +242,7 @@ public final class MemberCommand {
           "%s: %s since %s%s%n",
           entry.principal().getName(),
           action,
-          Instant.EPOCH.plus(entry.version(), ChronoUnit.MICROS),
+          MemberVersions.getSigningTime(entry.version()),
           location);
     }
   }

@@ -6,7 +6,11 @@ import dev.novara.cluster.command.ConfigOption;
 import dev.novara.cluster.config.Members;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.ReplicaQuorum;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.feed.StatusReply;
+import dev.novara.protocol.net.MemberEntry;
+import dev.novara.protocol.net.MemberList;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.storage.archive.ReplicaBackup;
 import dev.novara.replica.storage.disk.Disk;
@@ -15,8 +19,7 @@ import dev.novara.replica.storage.disk.FileSystemDisk;
 import dev.novara.replica.storage.disk.ForwardingDisk;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -93,22 +96,25 @@ public final class BackupCommand implements Runnable {
     var evaluator = new BackupFinality(origin);
     try (FeedQueries queries = access.openQueries()) {
       if (!replica.isLocked()) {
-        Map<Integer, ReplicaStatus> statuses = queryStatuses(queries);
+        ReplicaQuorum quorum = queries.getQuorum();
+        MemberList members = access.keys().readMembers();
         for (int index = 0; index < config.replicas().size(); index++) {
           ClusterConfig.Replica peer = config.replicas().get(index);
-          if (Members.isLocalHost(peer.host())) {
-            statuses.computeIfAbsent(
-                index,
-                key -> evaluator.readStoredStatus(new FileSystemDisk(peer.directory()), key));
+          if (!quorum.hasReply(index)
+              && isLocal(peer, members.getEntry(Principal.ofReplica(index)))) {
+            ReplicaStatus status =
+                evaluator.readStoredStatus(new FileSystemDisk(peer.directory()), index);
+            quorum.putReply(index, new StatusReply(List.of(), status));
           }
         }
-        return evaluator.evaluateStopped(statuses);
+        return evaluator.evaluateStopped(quorum.getCountedStatuses());
       }
       // An idle replica learns of finality from a heartbeat.
       long deadlineNanos =
           System.nanoTime() + CATCH_UP_TIMEOUT.toNanos() + config.electionTimeoutNanos();
       do {
-        ReplicaBackup.Finality finality = evaluator.evaluateRunning(queryStatuses(queries));
+        ReplicaBackup.Finality finality =
+            evaluator.evaluateRunning(queries.getQuorum().getCountedStatuses());
         if (finality != null) {
           return finality;
         }
@@ -118,13 +124,9 @@ public final class BackupCommand implements Runnable {
     throw new NovaraException("cannot back up: " + evaluator.getFailure());
   }
 
-  private static Map<Integer, ReplicaStatus> queryStatuses(FeedQueries queries) {
-    var statuses = new HashMap<Integer, ReplicaStatus>();
-    for (FeedQueries.StatusResult result : queries.getStatuses()) {
-      if (result.status() != null) {
-        statuses.put(result.replicaIndex(), result.status());
-      }
-    }
-    return statuses;
+  /** The cluster file can still name the host and directory from which a replica has moved. */
+  static boolean isLocal(ClusterConfig.Replica replica, MemberEntry entry) {
+    return Members.isLocalHost(replica.host())
+        && (entry.addresses().isEmpty() || Members.isLocalHost(entry.addresses().getLast().host()));
   }
 }

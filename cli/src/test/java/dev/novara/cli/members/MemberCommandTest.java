@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.novara.cli.CommandResult;
 import dev.novara.cli.HostFiles;
 import dev.novara.cli.client.ClusterLoad;
+import dev.novara.cluster.command.ControlSender;
 import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
@@ -15,9 +16,11 @@ import dev.novara.cluster.launch.ChildProcess;
 import dev.novara.cluster.launch.FreePorts;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.ServerCommands;
+import dev.novara.consensus.messages.SequencerReport;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.MemberEditor;
+import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -143,7 +146,10 @@ class MemberCommandTest {
   void interruptedReplacementIsCompletedWithTheSameKey() throws Exception {
     try (var editor =
         MemberEditor.open(getKeyDirectory(operatorFile), new SystemEpochMicroClock())) {
+      editor.startRound(List.of());
       editor.changeKey(REPLICA.toPrincipal(), true, List.of());
+      editor.exchangeLists(
+          Principal.ofReplica(0), cluster.getConfig().replicas().getFirst().getAddress());
     }
     String pendingKey = Files.readString(getKeyDirectory(operatorFile).resolve("replica2.key.new"));
 
@@ -152,6 +158,24 @@ class MemberCommandTest {
 
     assertThat(getKeyDirectory(operatorFile).resolve("replica2.key")).hasContent(pendingKey);
     startOnNewHost(REPLICA);
+    load.assertNothingIsRevoked();
+  }
+
+  @Test
+  void repetitionEndsThePinOfAnInterruptedCommand() throws IOException {
+    var leader = new Member(Role.SEQUENCER, cluster.findActiveSequencer().orElseThrow());
+    ClusterConfig config = ClusterFile.read(operatorFile);
+    var interrupted = new MemberChange(config, leader.toPrincipal(), TIMEOUT);
+    interrupted.synchronizeServers();
+    interrupted.prepareAbsence();
+    // As after a kill, only the lock is released.
+    interrupted.getEditor().close();
+
+    runCommand("member", "rotate-key", leader.getName()).assertSuccess();
+
+    try (var sender = new ControlSender(config, (int) TIMEOUT.toSeconds())) {
+      assertThat(sender.readReports()).isNotEmpty().noneMatch(SequencerReport::isPinned);
+    }
     load.assertNothingIsRevoked();
   }
 
@@ -170,6 +194,7 @@ class MemberCommandTest {
     guard.kill();
     runCommand("member", "remove", "sequencer1").assertSuccess();
     runCommand("member", "remove", "sequencer1").assertSuccess();
+    runCommand("member", "rotate-key", "sequencer1").assertUserError("is removed");
 
     runCommand("member", "remove", "sequencer0").assertUserError("last sequencer");
     runCommand("member", "remove", "replica0").assertUserError("five replicas");

@@ -17,8 +17,10 @@ import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.PruneResult;
+import dev.novara.protocol.feed.ReplicaQuorum;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.feed.StatusReply;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
@@ -34,7 +36,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,7 +58,10 @@ public final class FeedQueries implements AutoCloseable {
   /** A replica that has not answered within this part of the timeout gets a competitor. */
   private static final int HEDGES_PER_TIMEOUT = 50;
 
-  private static final FeedRequest STATUS_REQUEST = new FeedRequest(FeedRequest.STATUS, 0, 0, 0, 0);
+  private static final FeedRequest STATUS_REQUEST =
+      new FeedRequest(FeedRequest.STATUS, StatusReply.OPTION, 0, 0, 0);
+  private static final String REPLACED_FAILURE =
+      "the operator has replaced the server at this address";
 
   private final Network network;
   private final NanoClock clock;
@@ -91,12 +95,35 @@ public final class FeedQueries implements AutoCloseable {
     return new FeedQueries(network, SystemNanoClock.INSTANCE, feedAddresses, timeout);
   }
 
-  /** Asks all replicas at once, and returns one result for each, by replica index. */
+  /**
+   * Asks all replicas at once, and returns one result for each, by replica index. A server that the
+   * operator has replaced has no status.
+   */
   public List<StatusResult> getStatuses() {
-    startStatusQueries();
+    ReplicaQuorum quorum = getQuorum();
+    return channels.stream().map(channel -> createResult(channel, quorum)).toList();
+  }
+
+  /** As {@link #getStatuses}, for a caller that counts the replicas. */
+  public ReplicaQuorum getQuorum() {
+    long version = network.getMemberState().version();
+    ReplicaQuorum quorum = queryAllStatuses();
+    if (channels.stream().anyMatch(channel -> quorum.isReplaced(channel.getReplicaIndex()))) {
+      // The new member list names the successor's address.
+      waitForMemberExchange();
+      if (network.getMemberState().version() != version) {
+        return queryAllStatuses();
+      }
+    }
+    return quorum;
+  }
+
+  private ReplicaQuorum queryAllStatuses() {
+    ReplicaQuorum quorum = startStatusQueries();
     pollUntil(() -> channels.stream().noneMatch(QueryChannel::isPending), timeoutNanos);
     abortQueries();
-    return channels.stream().map(FeedQueries::decodeStatus).toList();
+    updateReplies(quorum);
+    return quorum;
   }
 
   /** Returns the venue's final step, which a quorum of synced replicas must confirm. */
@@ -363,12 +390,12 @@ public final class FeedQueries implements AutoCloseable {
 
   /** Only a replica that has the confirmed final step can answer. The furthest applier is first. */
   private <T> T queryAny(FeedRequest request, Function<byte[], T> decoder) {
-    Map<QueryChannel, ReplicaStatus> statuses = querySyncedReplicas(Long.MAX_VALUE);
+    Map<Integer, ReplicaStatus> statuses = querySyncedReplicas(Long.MAX_VALUE);
     long minStep = Math.max(request.step(), findMaxFinalStep(statuses));
     return queryInOrder(
         statuses.entrySet().stream()
             .sorted(Comparator.comparingLong(entry -> -entry.getValue().appliedStep()))
-            .map(Map.Entry::getKey)
+            .map(entry -> channels.get(entry.getKey()))
             .toList(),
         new FeedRequest(request.type(), request.option(), 0, minStep, request.argument()),
         decoder);
@@ -426,18 +453,17 @@ public final class FeedQueries implements AutoCloseable {
    * Returns the statuses of the synced replicas, once one has {@code sufficientStep} or each step
    * that can have been final at the call. A paused replica thus costs no timeout.
    */
-  private Map<QueryChannel, ReplicaStatus> querySyncedReplicas(long sufficientStep) {
+  private Map<Integer, ReplicaStatus> querySyncedReplicas(long sufficientStep) {
     return retryWithNewMembers(() -> querySyncedReplicasOnce(sufficientStep));
   }
 
-  private Map<QueryChannel, ReplicaStatus> querySyncedReplicasOnce(long sufficientStep) {
-    Map<QueryChannel, ReplicaStatus> statuses =
-        new TreeMap<>(Comparator.comparingInt(QueryChannel::getReplicaIndex));
+  private Map<Integer, ReplicaStatus> querySyncedReplicasOnce(long sufficientStep) {
+    Map<Integer, ReplicaStatus> statuses = Map.of();
     long requiredStep = sufficientStep;
     long queryNanos = clock.nanoTime();
     long deadlineNanos = queryNanos + timeoutNanos;
     long intervalNanos = MIN_STATUS_INTERVAL_NANOS;
-    startStatusQueries();
+    ReplicaQuorum quorum = startStatusQueries();
     while (clock.nanoTime() - deadlineNanos < 0) {
       boolean hasQuorum = statuses.size() >= Limits.QUORUM_SIZE;
       // Flushed steps are about to be final, or an election or a restart may be about to end.
@@ -451,8 +477,9 @@ public final class FeedQueries implements AutoCloseable {
             .forEach(channel -> channel.startQuery(STATUS_REQUEST));
       }
       network.poll(handler, Math.min(intervalNanos, RETRY_NANOS));
-      updateSyncedStatuses(statuses);
-      requiredStep = Math.min(requiredStep, findLastPossiblyFinalStep(statuses));
+      updateReplies(quorum);
+      statuses = quorum.getSyncedStatuses();
+      requiredStep = Math.min(requiredStep, quorum.findLastPossiblyFinalStep());
       if (statuses.isEmpty()
           ? channels.stream().noneMatch(QueryChannel::isPending)
           : findMaxFinalStep(statuses) >= requiredStep) {
@@ -466,13 +493,13 @@ public final class FeedQueries implements AutoCloseable {
     }
     List<QueryChannel> failed = new ArrayList<>();
     for (QueryChannel channel : channels) {
-      ReplicaStatus status = statuses.get(channel);
+      ReplicaStatus status = statuses.get(channel.getReplicaIndex());
       if (status == null || status.flushedStep() > finalStep) {
         failed.add(channel);
         if (channel.hasResult()) {
           channel.rejectResult(
               status == null
-                  ? FeedError.NOT_SYNCED.getDescription()
+                  ? describeUncounted(quorum.findStatus(channel.getReplicaIndex()))
                   : "the replica holds later steps that may be final");
         }
       }
@@ -484,40 +511,42 @@ public final class FeedQueries implements AutoCloseable {
         failed);
   }
 
-  /** Every final step was flushed by a quorum, so one replica of any quorum holds it. */
-  private static long findLastPossiblyFinalStep(Map<QueryChannel, ReplicaStatus> statuses) {
-    return statuses.values().stream()
-        .mapToLong(ReplicaStatus::flushedStep)
-        .sorted()
-        .skip(Limits.QUORUM_SIZE - 1)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+  private static String describeUncounted(@Nullable ReplicaStatus status) {
+    if (status == null) {
+      return REPLACED_FAILURE;
+    }
+    return status.state() == ReplicaState.SYNCED
+        ? "a restore or a forced election separates the replica from the others"
+        : FeedError.NOT_SYNCED.getDescription();
   }
 
   /** A replica whose query is pending keeps its earlier status. */
-  private void updateSyncedStatuses(Map<QueryChannel, ReplicaStatus> statuses) {
+  private void updateReplies(ReplicaQuorum quorum) {
     for (QueryChannel channel : channels) {
-      ReplicaStatus status = channel.hasResult() ? ReplicaStatus.decode(channel.getResult()) : null;
-      if (status != null && status.state() == ReplicaState.SYNCED) {
-        statuses.put(channel, status);
+      if (channel.hasResult()) {
+        quorum.putReply(channel.getReplicaIndex(), StatusReply.decode(channel.getResult()));
       } else if (!channel.isPending()) {
-        statuses.remove(channel);
+        quorum.removeReply(channel.getReplicaIndex());
       }
     }
   }
 
-  private static long findMaxFinalStep(Map<QueryChannel, ReplicaStatus> statuses) {
+  private static long findMaxFinalStep(Map<Integer, ReplicaStatus> statuses) {
     return statuses.values().stream().mapToLong(ReplicaStatus::finalStep).max().orElse(0);
   }
 
-  private static StatusResult decodeStatus(QueryChannel channel) {
-    return channel.hasResult()
-        ? new StatusResult(channel.getReplicaIndex(), ReplicaStatus.decode(channel.getResult()), "")
-        : new StatusResult(channel.getReplicaIndex(), null, joinFailures(List.of(channel)));
+  private static StatusResult createResult(QueryChannel channel, ReplicaQuorum quorum) {
+    int index = channel.getReplicaIndex();
+    if (quorum.isReplaced(index)) {
+      channel.rejectResult(REPLACED_FAILURE);
+    }
+    ReplicaStatus status = quorum.findStatus(index);
+    return new StatusResult(index, status, status == null ? joinFailures(List.of(channel)) : "");
   }
 
-  private void startStatusQueries() {
+  private ReplicaQuorum startStatusQueries() {
     startQueries(STATUS_REQUEST);
+    return new ReplicaQuorum(network.getMemberState().replicaIds());
   }
 
   private void startQueries(FeedRequest request) {

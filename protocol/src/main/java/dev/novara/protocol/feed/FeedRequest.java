@@ -15,7 +15,7 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
   /** The option is a {@link FeedFilter}. Starts at record {@code argument} of {@code step}. */
   public static final int SUBSCRIBE = 1;
 
-  /** Returns a {@link ReplicaStatus}. */
+  /** Returns a {@link ReplicaStatus}, or with {@link StatusReply#OPTION} a {@link StatusReply}. */
   public static final int STATUS = 2;
 
   /**

@@ -163,15 +163,21 @@ public final class KeyDirectory {
         .toList();
   }
 
-  /** Reads the {@code members} file, which running processes replace. */
+  /** Reads the {@code members} file, which running processes replace, and checks its signer. */
   public MemberList readMembers() {
-    return MemberFile.readList(directory);
+    MemberList members = MemberFile.readList(directory);
+    if (members.getVersion() != 0 && !isSignedByOperator(members)) {
+      throw new NovaraException(
+          "cannot use %s: its signer is not the operator of %s; copy it from a host of this cluster"
+              .formatted(directory.resolve(MemberFile.NAME), directory.resolve(PUBLIC_FILE_NAME)));
+    }
+    return members;
   }
 
   /** For a caller that needs no key, and so may have no access to {@code directory}. */
   public static MemberList readMembers(Path directory) {
     return Files.isReadable(directory.resolve(MemberFile.NAME))
-        ? MemberFile.readList(directory)
+        ? open(directory).readMembers()
         : MemberList.EMPTY;
   }
 
@@ -182,28 +188,34 @@ public final class KeyDirectory {
   /** Adds the key that verifies member lists to a public file of release 0.5.0 or earlier. */
   void addOperatorVerificationKey() {
     if (!publicFile.hasValue(OPERATOR_SIGNING)) {
-      MemberList members = readMembers();
-      PrivateKeyFile operator = readPrivateKey(Principal.OPERATOR);
-      checkIsCurrent(Principal.OPERATOR, operator, members);
       byte[] key =
-          members.getVersion() == 0
-              ? MemberCodec.deriveVerificationKey(operator.getSigningKey())
-              : members.listOperatorKeys().getFirst();
+          MemberCodec.deriveVerificationKey(
+              readCurrentKey(Principal.OPERATOR, MemberList.EMPTY).getSigningKey());
       updatePublicFile(file -> file.putValue(OPERATOR_SIGNING, key));
     }
   }
 
-  void checkIsSignedByOperator(MemberList members) {
+  /** Returns the key that has signed the first list, and has endorsed its successor. */
+  byte[] getFirstOperatorKey() {
     Path path = directory.resolve(PUBLIC_FILE_NAME);
-    if (!publicFile.hasValue(OPERATOR_SIGNING)) {
+    KeyFile file = publicFile.hasValue(OPERATOR_SIGNING) ? publicFile : KeyFile.read(path);
+    if (!file.hasValue(OPERATOR_SIGNING)) {
       throw new NovaraException(
-          "%s has no %s; copy that file from the host that runs 'novara member'"
+          "%s has no %s, which verifies the member list; copy that file from the host that runs 'novara member'"
               .formatted(path, OPERATOR_SIGNING));
     }
-    if (!Arrays.equals(
-        publicFile.getValue(OPERATOR_SIGNING, KEY_BYTES), members.listOperatorKeys().getFirst())) {
-      throw new NovaraException("its signer is not the operator of " + path);
-    }
+    return file.getValue(OPERATOR_SIGNING, KEY_BYTES);
+  }
+
+  boolean isSignedByOperator(MemberList members) {
+    return Arrays.equals(getFirstOperatorKey(), members.listOperatorKeys().getFirst());
+  }
+
+  /** Refuses a key file that lacks the key of {@code members}. */
+  PrivateKeyFile readCurrentKey(Principal holder, MemberList members) {
+    PrivateKeyFile key = readPrivateKey(holder).selectKey(members);
+    checkIsCurrent(holder, key, members);
+    return key;
   }
 
   PrivateKeyFile readPrivateKey(Principal holder) {
@@ -214,7 +226,7 @@ public final class KeyDirectory {
     return new PrivateKeyFile(holder, KeyFile.read(path), clusterId);
   }
 
-  void checkIsCurrent(Principal holder, PrivateKeyFile key, MemberList members) {
+  private void checkIsCurrent(Principal holder, PrivateKeyFile key, MemberList members) {
     MemberEntry entry = members.getEntry(holder);
     if (entry.version() == 0) {
       checkMatch(
@@ -249,8 +261,7 @@ public final class KeyDirectory {
       return readIssuedCredentials(self, file);
     }
     MemberList members = readMembers();
-    var privateKey = new PrivateKeyFile(self, file, clusterId);
-    checkIsCurrent(self, privateKey, members);
+    PrivateKeyFile privateKey = readCurrentKey(self, members);
     return new Credentials(
         self,
         clusterId,

@@ -73,8 +73,12 @@ final class KeyFile {
 
   /** Creates or replaces the file atomically and durably, with {@code permissions}. */
   void replaceDurably(String permissions) throws IOException {
+    replaceDurably(path, permissions);
+  }
+
+  void replaceDurably(Path target, String permissions) throws IOException {
     AtomicFiles.replaceDurably(
-        path,
+        target,
         temporaryFile -> {
           Files.setPosixFilePermissions(
               temporaryFile, PosixFilePermissions.fromString(permissions));

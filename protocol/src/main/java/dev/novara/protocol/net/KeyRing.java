@@ -25,6 +25,7 @@ final class KeyRing {
 
   private volatile PeerKeys peerKeys;
   private volatile Consumer<NovaraException> replacementHandler = _ -> {};
+  private volatile Runnable adoptionHandler = () -> {};
   private final AtomicLong highestServerVersion = new AtomicLong();
   private boolean isReloading;
   private long lastRefusedVersion;
@@ -62,6 +63,11 @@ final class KeyRing {
     replacementHandler = handler;
   }
 
+  /** {@code handler} runs after each adoption of a list, and must not block. */
+  void setAdoptionHandler(Runnable handler) {
+    adoptionHandler = handler;
+  }
+
   /**
    * Adopts an untrusted list if the operator has signed it, and it supersedes the current one. It
    * can block on the disk.
@@ -73,13 +79,14 @@ final class KeyRing {
     }
     try {
       KeyDirectory keys = KeyDirectory.open(directory);
-      if (current.getVersion() == 0) {
-        keys.checkIsSignedByOperator(list);
+      if (!keys.isSignedByOperator(list)) {
+        throw new NovaraException("its signer is not the operator of " + directory);
       }
       storeList(directory, list);
       LOGGER.log(
           Level.INFO, holder.getName() + " uses the member list of version " + list.getVersion());
       adoptList(keys, list);
+      adoptionHandler.run();
     } catch (NovaraException exception) {
       if (lastRefusedVersion != list.getVersion()) {
         lastRefusedVersion = list.getVersion();
@@ -88,12 +95,15 @@ final class KeyRing {
     }
   }
 
-  /** A replica's confirmation of a list is a promise. Others get it again from the replicas. */
+  /**
+   * A replica's confirmation of a list is a promise. Others get it again from the replicas. A
+   * replaced replica confirms nothing, and must stop.
+   */
   private void storeList(Path keyDirectory, MemberList list) {
     try {
       MemberFile.storeList(keyDirectory, list);
     } catch (NovaraException exception) {
-      if (holder.role() == Role.REPLICA) {
+      if (holder.role() == Role.REPLICA && list.getEntry(holder).serverId() == serverId) {
         throw exception;
       }
     }
@@ -145,7 +155,7 @@ final class KeyRing {
       return true;
     }
     try {
-      PrivateKeyFile key = keys.readPrivateKey(holder);
+      PrivateKeyFile key = keys.readPrivateKey(holder).selectKey(peerKeys.getMembers());
       PublicKeys publicKeys = keys.getPublicKeys(peerKeys.getMembers());
       if (key.isCurrent(publicKeys)) {
         privateKey = key;

@@ -2,6 +2,7 @@ package dev.novara.protocol.net;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,7 +24,7 @@ public record MemberEntry(
     List<Key> keys,
     List<Address> addresses) {
   /** Orders the entries of one principal, so that all processes resolve a conflict alike. */
-  static final Comparator<MemberEntry> AGE_ORDER =
+  private static final Comparator<MemberEntry> AGE_ORDER =
       Comparator.comparingLong(MemberEntry::serverId).thenComparingLong(MemberEntry::version);
 
   /**
@@ -59,6 +60,33 @@ public record MemberEntry(
   /** Returns whether the last change was a replacement, an addition or a removal. */
   public boolean isLastChangeOfServer() {
     return serverId == version;
+  }
+
+  /** Returns whether both entries have the same current key, or both have none. */
+  boolean hasSameKey(MemberEntry other) {
+    return isRemoved == other.isRemoved
+        && (isRemoved || Arrays.equals(getLastAgreementKey(), other.getLastAgreementKey()));
+  }
+
+  private byte[] getLastAgreementKey() {
+    return keys.isEmpty() ? new byte[0] : keys.getLast().agreementKey;
+  }
+
+  boolean isSameOrLater(MemberEntry other) {
+    int order = AGE_ORDER.compare(this, other);
+    return order > 0 || (order == 0 && hasSameKey(other));
+  }
+
+  /** Of two different changes with one version, this one stays, and gets {@code listVersion}. */
+  MemberEntry mergeWith(MemberEntry other, long listVersion) {
+    if (isSameOrLater(other)) {
+      return this;
+    }
+    if (other.isSameOrLater(this)) {
+      return other;
+    }
+    long newId = isLastChangeOfServer() ? listVersion : serverId;
+    return new MemberEntry(principal, newId, listVersion, isRemoved, keys, addresses);
   }
 
   /** {@code newAddresses} become the newest addresses. */

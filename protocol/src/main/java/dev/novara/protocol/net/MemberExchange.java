@@ -37,15 +37,20 @@ final class MemberExchange {
     this.credentials = credentials;
   }
 
-  /**
-   * Blocks until the server has answered, and returns its list, whose signer is not checked yet.
-   */
+  /** Blocks until the server has answered, tries to adopt its list, and returns that. */
   MemberList exchangeLists(InetSocketAddress address) throws IOException {
+    MemberList list = sendList(address, credentials.getMembers());
+    credentials.getKeyRing().offerList(list);
+    return list;
+  }
+
+  /** Returns the server's list, whose signer is not checked yet. */
+  MemberList sendList(InetSocketAddress address, MemberList list) throws IOException {
     try (var socket = new Socket()) {
       MemberTasks.scheduleClose(socket, TIMEOUT);
       socket.connect(address);
       socket.getOutputStream().write(Handshake.createExchangeRequest(credentials));
-      writeList(socket);
+      writeList(socket, list);
       return receiveList(socket);
     }
   }
@@ -66,8 +71,8 @@ final class MemberExchange {
       byte[] clusterId = credentials.getClusterId();
       if (Arrays.equals(
           channel.socket().getInputStream().readNBytes(clusterId.length), clusterId)) {
-        receiveList(channel.socket());
-        writeList(channel.socket());
+        credentials.getKeyRing().offerList(receiveList(channel.socket()));
+        writeList(channel.socket(), credentials.getMembers());
       }
     } catch (IOException _) {
       // The client repeats the exchange.
@@ -76,8 +81,8 @@ final class MemberExchange {
     }
   }
 
-  private void writeList(Socket socket) throws IOException {
-    byte[] bytes = credentials.getMembers().getEncoding();
+  private static void writeList(Socket socket, MemberList list) throws IOException {
+    byte[] bytes = list.getEncoding();
     socket
         .getOutputStream()
         .write(
@@ -87,7 +92,7 @@ final class MemberExchange {
                 .array());
   }
 
-  private MemberList receiveList(Socket socket) throws IOException {
+  private static MemberList receiveList(Socket socket) throws IOException {
     var input = new DataInputStream(socket.getInputStream());
     int length = input.readInt();
     if (length < 0 || length > MemberCodec.MAX_BYTES) {
@@ -95,10 +100,7 @@ final class MemberExchange {
           "member list length " + length + " exceeds " + MemberCodec.MAX_BYTES);
     }
     try {
-      MemberList list =
-          length == 0 ? MemberList.EMPTY : MemberCodec.decodeList(input.readNBytes(length));
-      credentials.getKeyRing().offerList(list);
-      return list;
+      return length == 0 ? MemberList.EMPTY : MemberCodec.decodeList(input.readNBytes(length));
     } catch (NovaraException exception) {
       throw new IOException(exception.getMessage(), exception);
     }

@@ -18,6 +18,7 @@ final class MemberFile {
 
   private MemberFile() {}
 
+  /** The caller must check the signer, as {@link KeyDirectory#readMembers()} does. */
   static MemberList readList(Path keyDirectory) {
     Path path = keyDirectory.resolve(NAME);
     try (InputStream input = Files.newInputStream(path)) {
@@ -48,7 +49,7 @@ final class MemberFile {
                   Files.setPosixFilePermissions(
                       Files.write(file, list.getEncoding()),
                       PosixFilePermissions.fromString("rw-r--r--")));
-        } else if (stored.getVersion() != list.getVersion() && !stored.supersedes(list)) {
+        } else if (!stored.isSameOrLater(list)) {
           throw new NovaraException(
               "%s has the changes of another 'novara member' command; repeat yours"
                   .formatted(path));

@@ -10,11 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The signed content of a key directory's {@code members} file: the keys and addresses that differ
  * from those of the formatted cluster. It is outside the log, because reading the log needs it, and
- * a restore must not revert it. Immutable.
+ * a restore must not revert it. Two lists are equal only if all their bytes are. Immutable.
  */
 public final class MemberList {
   /** The list of a cluster that the operator has never changed. */
@@ -33,16 +34,29 @@ public final class MemberList {
     this.encoding = encoding;
   }
 
-  /**
-   * Returns the UTC time of the list's creation in microseconds, which exceeds that of its
-   * predecessor.
-   */
+  /** See {@link MemberVersions}. Concurrent commands can sign different lists of one version. */
   public long getVersion() {
     return version;
   }
 
   public List<MemberEntry> getEntries() {
     return List.copyOf(entries.values());
+  }
+
+  /**
+   * Returns the lowest key step for a new key of a firm or lane. Such a key derives from the
+   * current keys of the operator and the replicas, also after a later change of those.
+   */
+  public long createKeyStep(long timeMicros) {
+    long keyVersion =
+        Stream.concat(
+                Stream.of(Principal.OPERATOR),
+                IntStream.range(0, Limits.REPLICA_COUNT).mapToObj(Principal::ofReplica))
+            .flatMap(issuer -> getEntry(issuer).keys().stream())
+            .mapToLong(MemberEntry.Key::version)
+            .max()
+            .orElse(0);
+    return MemberVersions.createKeyStep(keyVersion, timeMicros);
   }
 
   /** A monitor has the entry of its sequencer. */
@@ -96,20 +110,32 @@ public final class MemberList {
   }
 
   /**
-   * Returns whether a holder of {@code other} may adopt this list. It must take no change back,
-   * unless it retires the key that signed {@code other}, which may be stolen.
+   * Returns whether a holder of {@code other} may adopt this list. It must have a higher version,
+   * and take back no change and no rotation of the operator's key.
    */
   boolean supersedes(MemberList other) {
     if (version == 0 || other.version == 0) {
       return version > other.version;
     }
-    return continuesOperatorKeys(other)
-        && (!other.continuesOperatorKeys(this)
-            || (version > other.version && includesChanges(other)));
+    return version > other.version && continuesOperatorKeys(other) && includesChanges(other);
+  }
+
+  boolean isSameOrLater(MemberList other) {
+    return equals(other) || supersedes(other);
   }
 
   boolean includesChanges(MemberList other) {
     return other.entries.values().stream()
-        .allMatch(entry -> MemberEntry.AGE_ORDER.compare(getEntry(entry.principal()), entry) >= 0);
+        .allMatch(entry -> getEntry(entry.principal()).isSameOrLater(entry));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof MemberList list && Arrays.equals(encoding, list.encoding);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(encoding);
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -31,10 +32,14 @@ final class PrivateKeyFile {
   private final byte[] publicKey;
 
   PrivateKeyFile(Principal holder, KeyFile file, byte[] clusterId) {
+    this(holder, file, clusterId, file.getValue(holder.getName() + AGREEMENT, KEY_BYTES));
+  }
+
+  private PrivateKeyFile(Principal holder, KeyFile file, byte[] clusterId, byte[] agreementKey) {
     this.holder = holder;
     this.file = file;
     this.clusterId = clusterId;
-    agreementKey = file.getValue(holder.getName() + AGREEMENT, KEY_BYTES);
+    this.agreementKey = agreementKey;
     publicKey = KeyAgreements.derivePublicKey(agreementKey);
   }
 
@@ -73,6 +78,24 @@ final class PrivateKeyFile {
 
   boolean isCurrent(PublicKeys keys) {
     return Arrays.equals(publicKey, keys.findAgreementKey(holder));
+  }
+
+  /** Returns whether this key is the current one, or a retired one. */
+  boolean isListed(PublicKeys keys) {
+    return keys.listAgreementKeys(holder).values().stream()
+        .anyMatch(key -> Arrays.equals(publicKey, key));
+  }
+
+  /**
+   * The operator's file has its retired keys too, so it works with a list that lacks the newest.
+   */
+  PrivateKeyFile selectKey(MemberList members) {
+    if (holder.role() != Role.OPERATOR) {
+      return this;
+    }
+    List<MemberEntry.Key> keys = members.getEntry(holder).keys();
+    long version = keys.isEmpty() ? 0 : keys.getLast().version();
+    return new PrivateKeyFile(holder, file, clusterId, getOperatorKey(version));
   }
 
   /**
@@ -114,7 +137,7 @@ final class PrivateKeyFile {
     }
   }
 
-  /** A version is a time in microseconds, as is a key step. */
+  /** Versions and key steps have one order; see {@link MemberVersions}. */
   private NavigableMap<Long, byte[]> deriveIssuingSecrets(PublicKeys keys, Principal replica) {
     NavigableMap<Long, byte[]> operatorKeys = keys.listAgreementKeys(Principal.OPERATOR);
     NavigableMap<Long, byte[]> replicaKeys = keys.listAgreementKeys(replica);
@@ -141,7 +164,7 @@ final class PrivateKeyFile {
 
   private byte[] getOperatorKey(long version) {
     String name = getRetiredKeyName(version);
-    return file.hasValue(name) ? file.getValue(name, KEY_BYTES) : agreementKey;
+    return file.getValue(file.hasValue(name) ? name : holder.getName() + AGREEMENT, KEY_BYTES);
   }
 
   private String getRetiredKeyName(long version) {

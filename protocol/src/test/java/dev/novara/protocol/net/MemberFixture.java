@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,10 +40,22 @@ abstract class MemberFixture {
   }
 
   static MemberList editList(Path host, Consumer<MemberEditor> change) {
-    try (var editor = MemberEditor.open(host, new SystemEpochMicroClock())) {
+    return editList(host, new SystemEpochMicroClock(), change);
+  }
+
+  /** Runs {@code change} in a round, as if each server adopted every list. */
+  static MemberList editList(Path host, EpochMicroClock clock, Consumer<MemberEditor> change) {
+    try (var editor = MemberEditor.open(host, clock)) {
+      editor.startRound(List.of());
       change.accept(editor);
+      confirmList(editor);
       return editor.getList();
     }
+  }
+
+  static void confirmList(MemberEditor editor) {
+    editor.mergeLists(List.of(editor.getOfferedList()));
+    editor.onListConfirmed();
   }
 
   static MemberList rotateKey(Path host, Principal principal) {
@@ -54,6 +67,7 @@ abstract class MemberFixture {
         operatorHost,
         editor -> {
           editor.changeKey(server, true, List.of(addresses));
+          confirmList(editor);
           editor.releaseKey(server);
         });
   }

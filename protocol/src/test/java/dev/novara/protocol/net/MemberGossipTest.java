@@ -33,6 +33,11 @@ class MemberGossipTest extends MemberFixture {
   @AfterEach
   void closeNetworks() {
     nodes.forEach(node -> node.network.close());
+    // Afterwards no running exchange can write to a directory that JUnit deletes.
+    for (Node source : nodes) {
+      nodes.forEach(
+          node -> node.credentials.getKeyRing().offerList(source.credentials.getMembers()));
+    }
   }
 
   @Test

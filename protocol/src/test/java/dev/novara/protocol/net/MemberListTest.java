@@ -12,10 +12,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class MemberListTest extends MemberFixture {
   private static final Principal FIRM = Principal.ofFirm(7);
+  private static final long NOW_MICROS = 1_800_000_000_000_000L;
+  private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
 
   @Test
   void everyChangedByteTruncationAndRandomTailIsRefused() {
@@ -69,17 +77,147 @@ class MemberListTest extends MemberFixture {
   }
 
   @Test
-  void retiredOperatorKeySignsNothingThatIsAdopted() throws IOException {
+  void replacedReplicaStopsAlthoughItCannotStoreTheList() throws IOException {
+    Path host = copyHost();
+    Credentials replica = loadCredentials(host, REPLICA);
+    var cause = new CompletableFuture<NovaraException>();
+    replica.setReplacementHandler(cause::complete);
+    Files.createDirectory(host.resolve(".members.lock"));
+
+    replica.getKeyRing().offerList(replaceServer(REPLICA));
+
+    assertThat(cause).isDone();
+    assertThat(replica.getPairKey(SEQUENCER, 0)).isNull();
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void replicaKeepsAConfirmedListThatAnOlderFileOverwrites() throws IOException {
+    byte[] oldList = rotateKey(operatorHost, SEQUENCER).getEncoding();
+    Path host = copyHost();
+    Path replicaDirectory = Files.createDirectory(root.resolve("replica"));
+    var copy = new MemberListCopy(host, replicaDirectory);
+    Credentials replica = loadCredentials(host, Principal.ofReplica(0));
+    copy.followList(replica);
+    MemberList list = replaceServer(REPLICA);
+    replica.getKeyRing().offerList(list);
+    while (!MemberFile.readList(replicaDirectory).equals(list)) {
+      LockSupport.parkNanos(1_000_000);
+    }
+
+    Files.write(host.resolve("members"), oldList);
+    copy.restoreList();
+
+    assertThat(loadCredentials(host, Principal.ofReplica(0)).getMembers()).isEqualTo(list);
+  }
+
+  @Test
+  void fileOfAnotherOperatorIsRefusedByEveryReader() throws IOException {
+    Path otherCluster = root.resolve("other");
+    KeyDirectory.create(otherCluster, 1, 1);
+    KeyDirectory keys = KeyDirectory.open(operatorHost);
+    keys.issueKeys(List.of(FIRM), 0);
+    rotateKey(otherCluster, REPLICA);
+
+    Files.copy(otherCluster.resolve("members"), operatorHost.resolve("members"));
+
+    List<ThrowingCallable> readers =
+        List.of(
+            () -> keys.listLaterVerificationKeys(REPLICA.index()),
+            () -> keys.loadCredentials(FIRM),
+            () -> keys.loadCredentials(SEQUENCER),
+            () -> KeyDirectory.readMembers(operatorHost),
+            () -> rotateKey(operatorHost, SEQUENCER));
+    readers.forEach(
+        reader -> assertThatThrownBy(reader).hasMessageContaining("signer is not the operator"));
+  }
+
+  @Test
+  void retiredOperatorKeySignsNothingThatIsAdoptedOrMerged() throws IOException {
     Path thief = copyHost();
     KeyRing keyRing = loadCredentials(copyHost(), REPLICA).getKeyRing();
+    MemberList earlyList = rotateKey(thief, SEQUENCER);
+    keyRing.offerList(earlyList);
+    editList(operatorHost, editor -> editor.startRound(List.of(earlyList)));
     MemberList rotated = rotateKey(operatorHost, Principal.OPERATOR);
 
-    keyRing.offerList(rotateKey(thief, SEQUENCER));
     keyRing.offerList(rotated);
-    keyRing.offerList(rotateKey(thief, SEQUENCER));
-    keyRing.offerList(rotateKey(thief, Principal.OPERATOR));
+    List<MemberList> lateLists =
+        List.of(
+            rotateKey(thief, SEQUENCER),
+            rotateKey(thief, REPLICA),
+            rotateKey(thief, Principal.OPERATOR),
+            rotateKey(thief, Principal.OPERATOR));
+    lateLists.forEach(keyRing::offerList);
 
     assertThat(keyRing.getPeerKeys().getMembers()).isSameAs(rotated);
+    assertThat(
+            rotated.includesChanges(editList(operatorHost, editor -> editor.startRound(lateLists))))
+        .isTrue();
+  }
+
+  @Test
+  void laterOperatorKeyTakesNoChangeBackAndItsRepetitionMergesThem() throws IOException {
+    Path firstHost = copyHost();
+    KeyRing keyRing = loadCredentials(copyHost(), Principal.ofReplica(0)).getKeyRing();
+    MemberList rotated = interruptChange(firstHost, Principal.OPERATOR);
+    MemberList replaced = replaceServer(REPLICA);
+
+    List.of(replaced, rotated).forEach(keyRing::offerList);
+    assertThat(keyRing.getPeerKeys().getMembers()).isSameAs(replaced);
+    MemberList merged =
+        editList(firstHost, editor -> editor.startRound(List.of(rotated, replaced)));
+
+    assertThat(merged.supersedes(rotated) && merged.supersedes(replaced)).isTrue();
+  }
+
+  @Test
+  void changeThatNoServerHasAdoptedIsNotStored() {
+    for (Principal member : List.of(REPLICA, Principal.OPERATOR)) {
+      interruptChange(operatorHost, member);
+
+      assertThat(loadCredentials(operatorHost, Principal.OPERATOR).getMembers().getEntries())
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void replacementsWithOneVersionDifferAndTheirMergeHasAHigherId() throws IOException {
+    Path secondHost = copyHost();
+    Consumer<MemberEditor> change = editor -> editor.changeKey(REPLICA, true, List.of());
+    MemberList first = editList(operatorHost, () -> NOW_MICROS, change);
+    MemberList second = editList(secondHost, () -> NOW_MICROS, change);
+    assertThat(second.getVersion()).isEqualTo(first.getVersion());
+    assertThatThrownBy(() -> MemberFile.storeList(secondHost, first))
+        .hasMessageContaining("another 'novara member' command");
+
+    MemberList merged = editList(secondHost, editor -> editor.mergeLists(List.of(first)));
+
+    assertThat(merged.supersedes(first) && merged.supersedes(second)).isTrue();
+    assertThat(merged.getEntry(REPLICA).serverId()).isGreaterThan(first.getVersion());
+  }
+
+  @Test
+  void rotationOnASlowClockKeepsEveryIssuedKey() {
+    for (Principal changed : List.of(Principal.OPERATOR, REPLICA, Principal.OPERATOR)) {
+      KeyDirectory keys = KeyDirectory.open(operatorHost);
+      long keyStep = keys.readMembers().createKeyStep(NOW_MICROS + DAY_MICROS);
+      keys.issueKeys(List.of(FIRM), keyStep);
+
+      editList(
+          operatorHost, () -> NOW_MICROS, editor -> editor.changeKey(changed, false, List.of()));
+
+      assertThat(loadCredentials(operatorHost, REPLICA).getPairKey(FIRM, keyStep))
+          .isEqualTo(loadCredentials(operatorHost, FIRM).getPairKey(REPLICA, 0));
+    }
+  }
+
+  @Test
+  void keyStepExceedsAVersionOfAnEarlierReleaseThatIsInTheFuture() {
+    assertThat(MemberVersions.createKeyStep(NOW_MICROS + DAY_MICROS, NOW_MICROS) & ~1)
+        .isGreaterThan(NOW_MICROS + DAY_MICROS);
+    assertThat(MemberVersions.createKeyStep(NOW_MICROS - DAY_MICROS, NOW_MICROS))
+        .isEqualTo(NOW_MICROS);
   }
 
   @Test
@@ -120,10 +258,15 @@ class MemberListTest extends MemberFixture {
   }
 
   @Test
-  void retiredKeysDeriveNoKeyThatIsIssuedLater() throws IOException {
+  void retiredKeysDeriveNoKeyThatIsIssuedLaterOnASlowerClock() throws IOException {
     for (Principal stolen : List.of(REPLICA, Principal.OPERATOR)) {
       PeerKeys thief = loadCredentials(operatorHost, stolen).getKeyRing().getPeerKeys();
-      long keyStep = rotateKey(operatorHost, stolen).getVersion();
+      long keyStep =
+          editList(
+                  operatorHost,
+                  () -> NOW_MICROS + DAY_MICROS,
+                  editor -> editor.changeKey(stolen, false, List.of()))
+              .createKeyStep(NOW_MICROS);
 
       byte[] validKey = loadCredentials(operatorHost, REPLICA).getPairKey(FIRM, keyStep);
 
@@ -157,9 +300,12 @@ class MemberListTest extends MemberFixture {
     Path crashed = copyHost();
     MemberList list = rotateKey(operatorHost, Principal.OPERATOR);
     Files.copy(operatorHost.resolve("operator.key"), crashed.resolve("operator.key.new"));
-    assertThat(editList(crashed, _ -> {}).getVersion()).isZero();
+    assertThat(editList(crashed, _ -> {}).getEntries()).isEmpty();
 
-    Files.copy(operatorHost.resolve("members"), crashed.resolve("members"));
+    Files.copy(
+        operatorHost.resolve("members"),
+        crashed.resolve("members"),
+        StandardCopyOption.REPLACE_EXISTING);
 
     assertThat(rotateKey(crashed, SEQUENCER).supersedes(list)).isTrue();
   }
@@ -179,5 +325,14 @@ class MemberListTest extends MemberFixture {
     replica.getKeyRing().offerList(list);
 
     assertThat(replica.getMembers()).isSameAs(list);
+  }
+
+  /** Returns the proposal of a command that is killed before any server has answered. */
+  private static MemberList interruptChange(Path host, Principal member) {
+    try (var editor = MemberEditor.open(host, () -> NOW_MICROS)) {
+      editor.startRound(List.of());
+      editor.changeKey(member, !member.equals(Principal.OPERATOR), List.of());
+      return editor.getOfferedList();
+    }
   }
 }

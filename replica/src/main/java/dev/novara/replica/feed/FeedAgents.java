@@ -55,7 +55,7 @@ public final class FeedAgents implements AutoCloseable {
       Counters counters) {
     this.network = network;
     applier = new Applier(settings, venue, replicaIndex, directory, clock, counters);
-    queries = new QueryService(directory, voter, applier, signer, clock);
+    queries = new QueryService(directory, voter, applier, signer, network::getMemberState, clock);
     var keyChecker =
         new KeyChecker(
             directory.getLog(),

@@ -24,6 +24,8 @@ import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.PruneResult;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.feed.StatusReply;
+import dev.novara.protocol.net.MemberState;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.archive.ArchiveFailureException;
 import dev.novara.replica.storage.archive.LogArchive;
@@ -35,6 +37,7 @@ import dev.novara.replica.storage.log.LogReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,7 @@ final class QueryService implements Agent, AutoCloseable {
   private final VoterView voter;
   private final Applier applier;
   private final VoteSigner signer;
+  private final Supplier<MemberState> members;
   private final QueryQueue diskQueries;
   private final QueryQueue archiveQueries;
   private final BlockSource logSource;
@@ -68,7 +72,9 @@ final class QueryService implements Agent, AutoCloseable {
       VoterView voter,
       Applier applier,
       VoteSigner signer,
+      Supplier<MemberState> members,
       NanoClock clock) {
+    this.members = members;
     this.directory = directory;
     this.voter = voter;
     this.applier = applier;
@@ -146,7 +152,9 @@ final class QueryService implements Agent, AutoCloseable {
    */
   Query startQuery(FeedRequest request, FirmAccess access) {
     if (request.type() == FeedRequest.STATUS) {
-      var query = new Query(0, () -> getStatus().encode());
+      List<Long> replicaIds =
+          request.option() == StatusReply.OPTION ? members.get().replicaIds() : List.of();
+      var query = new Query(0, () -> new StatusReply(replicaIds, getStatus()).encode());
       query.computeResult();
       return query;
     }

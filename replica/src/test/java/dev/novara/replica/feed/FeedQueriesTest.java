@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.block.BlockHeader;
@@ -16,9 +17,11 @@ import dev.novara.protocol.feed.Depth;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.net.MemberState;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.feed.GeneratedLog.StepRow;
 import java.util.List;
+import java.util.Map;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,34 @@ class FeedQueriesTest extends FeedFixture {
         .hasMessageContainingAll(
             "replica0, replica2, replica3, replica4: the replica has not caught up",
             "replica1: no response");
+  }
+
+  @Test
+  void replacedReplicaCompletesNoQuorumBesideAnInformedOne() {
+    applyLog();
+    replicas.stream().skip(3).forEach(ScriptedReplica::stop);
+    FeedQueries queries = openQueries(OPERATOR);
+    assertThat(queries.getFinalStep()).isEqualTo(log.getLastStep());
+
+    replicas.getFirst().memberState = new MemberState(9, List.of(0L, 0L, 9L, 0L, 0L), Map.of());
+
+    assertThatThrownBy(queries::getFinalStep)
+        .hasMessageContainingAll("no quorum confirms", "replica2: the operator has replaced");
+    assertThat(queries.getStatuses().get(2).status()).isNull();
+    assertThat(queries.getQuorum().getCountedStatuses()).containsOnlyKeys(0, 1);
+  }
+
+  @Test
+  void replicaThatMissedARestoreAnswersNoQuery() {
+    applyLog();
+    long restoredStep = log.getLastStep();
+    replicas.stream()
+        .skip(1)
+        .forEach(replica -> replica.promisedEpoch = Incarnations.getInitialPromise(1) + 1);
+    log.addRandomBlocks(5);
+    replicas.getFirst().finalizeBlocks(log);
+
+    assertThat(openQueries(OPERATOR).getDepth(1, 0).step()).isEqualTo(restoredStep);
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.novara.replica.feed;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.protocol.net.ForwardingNetwork;
+import dev.novara.protocol.net.MemberState;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.RevocationList;
@@ -32,6 +34,7 @@ final class ScriptedReplica implements VoterView {
   boolean isHeartbeatExpired;
   long finalStep;
   int promisedEpoch = 9;
+  MemberState memberState = MemberState.INITIAL;
   Map<Principal, Long> recordedKeySteps = Map.of();
   boolean areKeysConfirmed = true;
   boolean isLagging;
@@ -110,7 +113,12 @@ final class ScriptedReplica implements VoterView {
             this,
             signer,
             incarnation -> new RevocationList(areKeysConfirmed ? incarnation : 0, recordedKeySteps),
-            networkFactory.apply(identity.replicaIndex()),
+            new ForwardingNetwork(networkFactory.apply(identity.replicaIndex())) {
+              @Override
+              public MemberState getMemberState() {
+                return memberState;
+              }
+            },
             clock,
             counters);
     agents.addAll(feed.getAgents());
