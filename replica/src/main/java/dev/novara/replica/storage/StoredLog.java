@@ -53,7 +53,15 @@ public final class StoredLog {
     void onDefect(String description);
   }
 
+  /** That of a segment without a final block. */
+  private static final Long UNKNOWN_INCARNATION = 0L;
+
+  /** The directory that was opened. */
+  private final Disk source;
+
+  /** The same files, or only the newest segment if the directory is a copy of an archive. */
   private final Disk disk;
+
   private final SegmentChain chain;
   private final Supplier<List<StoredFile>> archivedFiles;
 
@@ -65,15 +73,17 @@ public final class StoredLog {
 
   /** Opens the log without its archive. */
   public StoredLog(Disk disk) {
-    this(disk, SegmentChain.read(disk), List::of, List.of(), List.of());
+    this(disk, disk, SegmentChain.read(disk), List::of, List.of(), List.of());
   }
 
   private StoredLog(
+      Disk source,
       Disk disk,
       SegmentChain chain,
       Supplier<List<StoredFile>> archivedFiles,
       List<ArchivedRange> ranges,
       List<LogPrefix> earlierSnapshots) {
+    this.source = source;
     this.disk = disk;
     this.archivedFiles = archivedFiles;
     this.ranges = ranges;
@@ -88,21 +98,22 @@ public final class StoredLog {
    */
   public static StoredLog openWithArchive(Disk disk) {
     if (ReplicaMetadata.readCopies(disk) != null) {
-      ArchiveFallbackDisk directory =
+      ArchiveFallbackDisk fallback =
           FileNames.retryAfterRemoval(disk, () -> new ArchiveFallbackDisk(disk));
       return new StoredLog(
-          directory,
-          directory.getChain(),
+          disk,
+          fallback,
+          fallback.getChain(),
           () -> StoredFile.listArchivedFiles(disk),
           List.of(),
-          directory.getSnapshotPrefixes());
+          fallback.getSnapshotPrefixes());
     }
     // A prune adds its range after its segments.
     List<ArchivedRange> ranges = ArchivedRange.listRanges(disk);
     var files = new ArrayList<>(StoredFile.listFiles(disk));
     files.addAll(StoredFile.listArchivedFiles(disk));
     Disk newest = findNewestSegment(files, disk);
-    return new StoredLog(newest, SegmentChain.read(newest), () -> files, ranges, List.of());
+    return new StoredLog(disk, newest, SegmentChain.read(newest), () -> files, ranges, List.of());
   }
 
   /**
@@ -177,7 +188,7 @@ public final class StoredLog {
    * Describes evidence that the files have lost the start or the end of the log, or returns null.
    */
   public @Nullable String findLossDefect() {
-    if (ReplicaBackup.isInterrupted(disk)) {
+    if (ReplicaBackup.isInterrupted(source)) {
       return DirectoryInspector.INTERRUPTION_DEFECT;
     }
     if (ReplicaMetadata.readCopies(disk) == null) {
@@ -202,7 +213,7 @@ public final class StoredLog {
     if (stored == null || !stored.newest().isEmpty()) {
       return null;
     }
-    LogPrefix end = LogRecovery.findIntactPrefix(disk, Long.MAX_VALUE, 0).end();
+    LogPrefix end = findIntactEnd();
     long finalIndex =
         LogContinuation.findAfter(disk, end, stored.newest().promisedEpoch()).finalBlockIndex();
     return finalIndex > end.position().blockIndex()
@@ -217,14 +228,32 @@ public final class StoredLog {
         earlierSnapshots.stream()
             .filter(prefix -> prefix.position().lastStep() > lastStep)
             .toList();
-    LogPrefix snapshot =
-        unreached.isEmpty()
-            ? null
-            : openSnapshots().listCandidates().findFirstPrefix(unreached::contains);
+    LogPrefix snapshot;
+    if (ReplicaMetadata.readCopies(source) == null) {
+      snapshot = findLaterArchivedSnapshot(lastStep);
+    } else {
+      snapshot =
+          unreached.isEmpty()
+              ? null
+              : openSnapshots().listCandidates().findFirstPrefix(unreached::contains);
+    }
     return snapshot == null
         ? null
         : "the log lacks the final steps %d to %d, which its newest snapshot covers"
             .formatted(lastStep + 1, snapshot.position().lastStep());
+  }
+
+  /** Returns a snapshot after {@code lastStep} whose history has all final blocks of this one. */
+  private @Nullable LogPrefix findLaterArchivedSnapshot(long lastStep) {
+    EpochHistory history = findIntactEnd().history();
+    long finalIndex = findFinalEnd().blockIndex();
+    return SnapshotCandidates.sortNewestFirst(archivedFiles.get(), null)
+        .findFirstPrefix(
+            prefix ->
+                prefix.position().lastStep() > lastStep
+                    && history.findLastCommonBlock(
+                            finalIndex, prefix.history(), prefix.position().blockIndex())
+                        == finalIndex);
   }
 
   /** Describes what a copy of an archive lacks of the prunes that reached {@code minStep}. */
@@ -256,12 +285,17 @@ public final class StoredLog {
       return Math.min(blockIndex, lastIndex);
     }
     // A peer's snapshot is stored before it replaces the log, whose tail it need not include.
-    LogPrefix end = LogRecovery.findIntactPrefix(disk, Long.MAX_VALUE, 0).end();
+    LogPrefix end = findIntactEnd();
     return Math.max(
         blockIndex,
         end.history()
             .findLastCommonBlock(
                 end.position().blockIndex(), snapshot.history(), snapshot.position().blockIndex()));
+  }
+
+  /** A running replica may have replaced the tail of {@code chain} since it was listed. */
+  private LogPrefix findIntactEnd() {
+    return LogRecovery.findIntactPrefix(disk, chain, Long.MAX_VALUE, 0).end();
   }
 
   public long findLastStepOfBlock(long blockIndex) {
@@ -399,9 +433,10 @@ public final class StoredLog {
     segments.forEach(
         ends -> lastFilesByIncarnation.putIfAbsent(ends.incarnation, ends.file.getLocation()));
     lastFilesByIncarnation.keySet().removeAll(replacedIncarnations);
+    lastFilesByIncarnation.remove(UNKNOWN_INCARNATION);
     if (lastFilesByIncarnation.size() > 1) {
       throw new NovaraException(
-          "the files hold %d histories of which none continues another, as after two restores of one backup; they end in %s; move the files of the abandoned ones away"
+          "the files hold %d histories of which none continues another, as of two clusters or after two restores of one backup; they end in %s; move the files of the abandoned ones away"
               .formatted(
                   lastFilesByIncarnation.size(),
                   String.join(" and ", lastFilesByIncarnation.values())));
@@ -415,18 +450,25 @@ public final class StoredLog {
     return newest.file.openAsDirectory();
   }
 
-  /** Returns the ids of the incarnations through {@code end}, oldest first. It is never empty. */
+  /**
+   * Returns the ids of the incarnations through {@code end}, oldest first. It is never empty. Every
+   * cluster's first incarnation has the id 0, so the list has that of its first epoch instead.
+   */
   private List<Long> listIncarnations(LogPosition end) {
     int generation = Incarnations.getGeneration(end.epoch());
     EpochHistory history =
-        generation <= Incarnations.getGeneration(getBase().epoch())
+        getBase().blockIndex() > 0 && generation <= Incarnations.getGeneration(getBase().epoch())
             ? readBaseHistory()
-            : LogRecovery.findIntactPrefix(disk, Long.MAX_VALUE, 0).end().history();
+            : findIntactEnd().history();
+    List<EpochHistory.Entry> entries = history.getPrefix(end.blockIndex()).entries();
+    if (entries.isEmpty()) {
+      return List.of(UNKNOWN_INCARNATION);
+    }
     return Stream.concat(
-            Stream.of(0L),
-            history.entries().stream()
-                .filter(entry -> entry.firstBlockIndex() <= end.blockIndex())
-                .map(entry -> history.getIncarnation(entry.epoch())))
+            Stream.of(~Integer.toUnsignedLong(entries.getFirst().id())),
+            entries.stream()
+                .map(entry -> history.getIncarnation(entry.epoch()))
+                .filter(id -> id != 0))
         .distinct()
         .toList();
   }

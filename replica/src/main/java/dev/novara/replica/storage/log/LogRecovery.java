@@ -67,7 +67,12 @@ public record LogRecovery(
    */
   public static LogRecovery findIntactPrefix(
       Disk disk, long snapshotBlockIndex, long minVerifiedBytes) {
-    SegmentChain chain = SegmentChain.read(disk);
+    return findIntactPrefix(disk, SegmentChain.read(disk), snapshotBlockIndex, minVerifiedBytes);
+  }
+
+  /** As the method above, for the segments that a reader of a running replica has listed. */
+  public static LogRecovery findIntactPrefix(
+      Disk disk, SegmentChain chain, long snapshotBlockIndex, long minVerifiedBytes) {
     List<Segment> segments = chain.segments().subList(0, chain.unbrokenCount());
     if (segments.isEmpty()) {
       return new LogRecovery(chain, 0, LogPrefix.EMPTY, chain.report());

@@ -389,13 +389,72 @@ final class LogArchiveTest {
 
   @Test
   void filesOfALongerHistoryNeitherHideNorCauseALoss() {
-    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
-    SortedMap<String, byte[]> otherFiles = StoredBytes.readFiles(createPrunedDisk(2).openArchive());
+    SortedMap<String, byte[]> files = createArchive("0 0 0 0", 1, 2000);
+    SortedMap<String, byte[]> otherFiles = createArchive("0 1", 1, 5000);
     files.putAll(otherFiles);
     assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isEmpty();
 
     files.keySet().removeAll(listSegments(otherFiles));
     assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isNotEmpty();
+  }
+
+  @Test
+  void copyOfTheArchivesOfTwoClustersIsRefused() throws Exception {
+    SimulatedDisk otherDisk = BlockChain.createFormattedDisk(2);
+    var otherChain = new BlockChain(2);
+    otherChain.setEpochId(7);
+    try (ReplicaDirectory other = BlockChain.openDirectory(otherDisk)) {
+      appendFinalDay(other, otherChain);
+      other.archiveSegments(Long.MAX_VALUE);
+    }
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    files.putAll(StoredBytes.readFiles(otherDisk.openArchive()));
+
+    assertThatThrownBy(() -> StoredLog.openWithArchive(StoredBytes.createDisk(files)))
+        .hasMessageContaining("2 histories");
+  }
+
+  @Test
+  void snapshotShowsThatACopyWithoutRangesLacksItsLastSegments() {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    files.keySet().removeIf(name -> name.endsWith(".range"));
+    assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findLossDefect()).isNull();
+
+    listSegments(files).stream().skip(1).forEach(files::remove);
+
+    assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findLossDefect())
+        .contains("which its newest snapshot covers");
+  }
+
+  @Test
+  void backupThatWasInterruptedBeforeItsMetadataIsIncomplete() {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    files.put(FileNames.INCOMPLETE, new byte[0]);
+
+    assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findLossDefect())
+        .contains("interrupted");
+  }
+
+  @Test
+  void laterSnapshotOfAnotherEpochMakesNoRevokedBlockFinal() throws Exception {
+    appendFinalDay(directory, chain);
+    long finalIndex = chain.getBlockCount();
+    directory.getLog().requestRoll();
+    directory.getLog().rollIfRequested();
+    BlockChain.appendBlock(directory.getLog(), chain.addBlock());
+    directory.getLog().flush();
+    StoredLog log = StoredLog.openWithArchive(disk);
+
+    directory.getLog().truncate(finalIndex);
+    chain.truncate(finalIndex);
+    for (int count = 0; count < 3; count++) {
+      BlockChain.appendBlock(directory.getLog(), chain.addBlock());
+    }
+    directory.getLog().flush();
+    directory.getLog().advanceFinalBlockIndex(chain.getBlockCount());
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+
+    assertThat(log.findKnownFinalBlockIndex()).isEqualTo(finalIndex);
   }
 
   /** Its clock was ahead, or it has continued beside a rehearsed restore. */
