@@ -92,7 +92,8 @@ public final class SequencerReports {
 
   /** For the sequencer of {@code epoch}. A negative {@code sequencerIndex} pins none. */
   public void pinSequencer(int sequencerIndex, int epoch) {
-    if (getPinnedIndex() != sequencerIndex) {
+    // An absent sequencer can know a newer pin, but none of this epoch.
+    if (getPinnedIndex() != sequencerIndex || pin >>> Integer.SIZE < epoch) {
       raisePin(Math.max((pin | 0xFF) + 1, (long) epoch << Integer.SIZE) | (sequencerIndex + 1));
     }
   }

@@ -11,6 +11,9 @@ final class QueryQueue {
   /** Queries take at most a quarter of the thread's time, however many arrive. */
   private static final int PAUSE_FACTOR = 3;
 
+  /** A query that takes longer than a third of this has waited, for a disk or a paused host. */
+  private static final long MAX_PAUSE_NANOS = 1_000_000_000;
+
   private final OneToOneConcurrentArrayQueue<Query> queue =
       new OneToOneConcurrentArrayQueue<>(CAPACITY);
   private final NanoClock clock;
@@ -42,7 +45,8 @@ final class QueryQueue {
     }
     queue.remove().computeResult();
     long endNanos = clock.nanoTime();
-    resumeNanos = endNanos + (query.isThrottled() ? PAUSE_FACTOR * (endNanos - startNanos) : 0);
+    long pauseNanos = Math.min(PAUSE_FACTOR * (endNanos - startNanos), MAX_PAUSE_NANOS);
+    resumeNanos = endNanos + (query.isThrottled() ? pauseNanos : 0);
     return 1;
   }
 }
