@@ -420,7 +420,7 @@ final class LogArchiveTest {
     files.keySet().removeIf(name -> name.endsWith(".range"));
     assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findLossDefect()).isNull();
 
-    listSegments(files).stream().skip(1).forEach(files::remove);
+    files.keySet().removeAll(listSegments(files).stream().skip(1).toList());
 
     assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findLossDefect())
         .contains("which its newest snapshot covers");
