@@ -15,7 +15,7 @@ public record FixRecord(
     PLAIN,
     /** It has ResetSeqNumFlag, so the gateway repeats the unconfirmed reports. */
     RESET,
-    /** Its NextExpectedMsgSeqNum left no gap, which confirms the reports. */
+    /** Its NextExpectedMsgSeqNum left no gap, or the last Logout has confirmed the reports. */
     CONFIRMING
   }
 

@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 /** The initiator's side of the FIX session protocol: sequence numbers, resends and resets. */
 final class FixSession {
   private static final long REPLY_TIMEOUT_NANOS = 10_000_000_000L;
+
+  /**
+   * The gateway waits 0.5 s for a confirming Heartbeat, so an earlier reply shows that it has one.
+   */
+  private static final long CONFIRMED_LOGOUT_NANOS = 450_000_000;
+
   private static final String RESET_DEMAND = "log on with ResetSeqNumFlag";
 
   private enum State {
@@ -60,6 +66,8 @@ final class FixSession {
   private long gapEndNumber;
   private long receiveNanos;
   private long logonRequestNanos;
+  private long logoutRequestNanos;
+  private boolean hasConfirmedLogout;
   private int gatewayIndex;
 
   /** The NextExpectedMsgSeqNum of the last Logon, or 0. */
@@ -145,6 +153,7 @@ final class FixSession {
     state = State.LOGOUT_SENT;
     isResetRequested = shouldReset;
     receiveNanos = System.nanoTime();
+    logoutRequestNanos = receiveNanos;
     sendMessage(FixMessage.create("5"));
   }
 
@@ -216,6 +225,7 @@ final class FixSession {
         state = State.LOGGED_ON;
         logonConsumer.accept(logonRequestNanos, receiveNanos, getLogonKind(number), gatewayIndex);
         reset = Reset.NONE;
+        hasConfirmedLogout = false;
         gapEndNumber = Math.min(gapEndNumber, number);
       }
       case "1" ->
@@ -226,6 +236,10 @@ final class FixSession {
         resendRequests(message.getLong(Tag.BEGIN_SEQ_NO), message.getLong(Tag.END_SEQ_NO));
       }
       case "5" -> {
+        hasConfirmedLogout |=
+            state == State.LOGOUT_SENT
+                && message.get(Tag.TEXT).isEmpty()
+                && receiveNanos - logoutRequestNanos < CONFIRMED_LOGOUT_NANOS;
         if (isResetRequested
             && message.get(Tag.TEXT).isEmpty()
             && nextExpectedNumber == number + 1) {
@@ -254,6 +268,9 @@ final class FixSession {
   }
 
   private LogonKind getLogonKind(long replyNumber) {
+    if (hasConfirmedLogout) {
+      return LogonKind.CONFIRMING;
+    }
     if (reset != Reset.NONE) {
       return LogonKind.RESET;
     }
