@@ -62,6 +62,9 @@ final class FixGateway implements AutoCloseable {
   private final Map<Integer, SessionAgent> agentsByLane = new HashMap<>();
   private final FixAcceptor acceptor;
 
+  /** Belongs to the thread of the import. */
+  private boolean isAccepting;
+
   /** {@code linkFactory} takes what wakes the thread that polls the link. */
   FixGateway(
       ClusterConfig config,
@@ -149,7 +152,7 @@ final class FixGateway implements AutoCloseable {
             queries);
     SessionContext context = createContext(linkFactory.apply(log::wakeUp), log, counters);
     threads.start(
-        new ImportAgent(config, index, context, queries, this::endImport),
+        new ImportAgent(config, index, context, queries, this::updateImport),
         NoOpIdleStrategy.INSTANCE,
         CpuAffinity.UNPINNED);
   }
@@ -170,6 +173,7 @@ final class FixGateway implements AutoCloseable {
                   agent::getTimerCount,
                   () -> {
                     acceptor.suspendHandler(agent);
+                    link.releaseBindings();
                   },
                   () -> acceptor.resumeHandler(agent)));
         });
@@ -196,11 +200,15 @@ final class FixGateway implements AutoCloseable {
   }
 
   /** The firms' cancels on disconnect and expiries must not wait for their Logons. */
-  private void endImport(Set<Integer> firms) {
-    for (int firm : firms) {
+  private void updateImport(Set<Integer> importedFirms, Set<Integer> waitingFirms) {
+    Set.copyOf(agentsByLane.values()).forEach(agent -> agent.postUnimportedFirms(waitingFirms));
+    for (int firm : importedFirms) {
       getAgent(firm).postRecovery(firm);
     }
-    acceptor.start();
+    if (!isAccepting) {
+      isAccepting = true;
+      acceptor.start();
+    }
   }
 
   /** Returns the lanes of each session thread. */

@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
 
@@ -31,22 +33,32 @@ final class ImportAgent implements Agent {
   private final Path directory;
   private final OldStore store;
   private final SessionContext context;
-  private final Consumer<Set<Integer>> completionHandler;
+  private final Listener listener;
+
+  /** The firms that {@link #listener} knows as waiting, or null before its first call. */
+  private @Nullable Set<Integer> waitingFirms;
 
   /** Is null once it is complete. */
   private @Nullable StoreImport storeImport;
 
-  /** {@code completionHandler} gets the imported firms, on this agent's thread. */
+  /**
+   * Is called on this agent's thread whenever nothing is left but firms that binary clients hold.
+   */
+  interface Listener {
+    /** {@code importedFirms} are those since the last call. */
+    void onProgress(Set<Integer> importedFirms, Set<Integer> waitingFirms);
+  }
+
   ImportAgent(
       ClusterConfig config,
       int index,
       SessionContext context,
       ReplicaQueries queries,
-      Consumer<Set<Integer>> completionHandler) {
+      Listener listener) {
     this.config = config;
     this.index = index;
     this.context = context;
-    this.completionHandler = completionHandler;
+    this.listener = listener;
     directory = getStoreDirectory(config.gateways().get(index));
     store =
         new OldStore(
@@ -98,6 +110,15 @@ final class ImportAgent implements Agent {
       return 0;
     }
     if (!current.isComplete()) {
+      Set<Integer> firms = current.findWaitingFirms();
+      if (firms != null && !firms.equals(waitingFirms)) {
+        LOGGER.log(
+            System.Logger.Level.WARNING,
+            "serving FIX without the firms "
+                + new TreeSet<>(firms)
+                + ", whose import waits until their binary clients disconnect");
+        reportProgress(current, firms);
+      }
       return current.poll();
     }
     onClose();
@@ -106,7 +127,7 @@ final class ImportAgent implements Agent {
         System.Logger.Level.INFO,
         "the log has the %d firms of the store, which is now %s"
             .formatted(current.getFirms().size(), markImported(directory, newDirectory)));
-    completionHandler.accept(current.getFirms());
+    reportProgress(current, Set.of());
     return 1;
   }
 
@@ -122,6 +143,13 @@ final class ImportAgent implements Agent {
   @Override
   public String roleName() {
     return "fix-import";
+  }
+
+  private void reportProgress(StoreImport current, Set<Integer> newWaitingFirms) {
+    var importedFirms = new HashSet<>(Objects.requireNonNullElse(waitingFirms, current.getFirms()));
+    importedFirms.removeAll(newWaitingFirms);
+    waitingFirms = newWaitingFirms;
+    listener.onProgress(importedFirms, newWaitingFirms);
   }
 
   /** A lane that has moved to another gateway has its sessions in that gateway's store. */

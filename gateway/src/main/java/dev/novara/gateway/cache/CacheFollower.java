@@ -9,10 +9,13 @@ import dev.novara.gateway.log.FinalStepReader;
 import dev.novara.gateway.session.SessionStore;
 import dev.novara.gateway.store.Commit;
 import dev.novara.gateway.store.CommitCodec;
+import dev.novara.gateway.store.Store;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import java.lang.System.Logger.Level;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +56,10 @@ public final class CacheFollower implements AutoCloseable {
   private final FeedStallDetector stallDetector = new FeedStallDetector();
   private final FeedOutageDetector outageDetector = new FeedOutageDetector();
   private final CompletableFuture<Void> firstCatchUp = new CompletableFuture<>();
+
+  /** By firm, the commit counts at the end of a catch-up that has accepted data loss. */
+  private final Map<Integer, Long> acceptedCommitCounts = new HashMap<>();
+
   private @Nullable FinalStepReader reader;
   private @Nullable CompletableFuture<FinalLog.Start> startQuery;
   private @Nullable String failure;
@@ -121,6 +128,21 @@ public final class CacheFollower implements AutoCloseable {
   /** Returns whether the caches have every FIX session through {@code step}, or none exists. */
   public boolean hasSessionsThrough(int firm, long step) {
     return getCompleteStep(firm) >= step || isLogWithoutRecords;
+  }
+
+  /**
+   * Discards an incomplete import of {@code firm} that has not advanced since the operator accepted
+   * data loss. Call it only after a fence, when no import holds the firm.
+   */
+  public void discardAcceptedImport(int firm) {
+    FirmCache cache = getFirm(firm);
+    Long commitCount = acceptedCommitCounts.remove(firm);
+    if (commitCount != null
+        && commitCount == cache.getCommitCount()
+        && new Store(cache).loadCounter("is_importing", 0).getValue() != 0) {
+      LOGGER.log(Level.WARNING, "discarding the incomplete import of firm " + firm);
+      cache.discardState();
+    }
   }
 
   /** Completes when the caches have had all final steps for the first time. */
@@ -264,6 +286,9 @@ public final class CacheFollower implements AutoCloseable {
     if (!firstCatchUp.isDone()) {
       if (acceptsDataLoss) {
         lanes.forEach(LaneCache::writeChanges);
+        lanes.stream()
+            .flatMapToInt(LaneCache::listFixFirms)
+            .forEach(firm -> acceptedCommitCounts.put(firm, getFirm(firm).getCommitCount()));
       }
       firstCatchUp.complete(null);
     }

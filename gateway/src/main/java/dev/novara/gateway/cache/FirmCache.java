@@ -216,12 +216,18 @@ public final class FirmCache implements Store.FinalState {
     return records;
   }
 
+  /** Leaves the firm without a session, so that its next commit has the index 0. */
+  void discardState() {
+    buffer.deleteOwner(firm);
+    summary.partialRecordCount = 0;
+    summary.commitCount = 0;
+    summary.firstStepIndex = summary.endStepIndex;
+    firstQueuedStep = 0;
+  }
+
   private void applyCommit(long step, Commit commit) {
     if (commit.index() == 0) {
-      buffer.deleteOwner(firm);
-      summary.commitCount = 0;
-      summary.firstStepIndex = summary.endStepIndex;
-      firstQueuedStep = 0;
+      discardState();
     } else if (summary.commitCount == 0) {
       LOGGER.log(Level.DEBUG, "skipping a commit of firm {0}, whose earlier ones are lost", firm);
       return;

@@ -8,6 +8,8 @@ import dev.novara.protocol.ingress.IngressSession;
 import dev.novara.protocol.ingress.IngressShards;
 import dev.novara.protocol.ingress.UnbindCause;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ public final class RelayFirmLink implements FirmLink {
   private final IngressShards shards;
   private final List<ShardPort> ports;
   private final TaskQueue callbacks;
+
+  /** The relays whose sessions may hold a firm. Only the shards' threads change it. */
+  private final Set<Relay> openRelays = ConcurrentHashMap.newKeySet();
 
   /** Any thread can call {@code wakeUp}, when {@link #poll} has work. */
   public RelayFirmLink(IngressShards shards, List<ShardPort> ports, Runnable wakeUp) {
@@ -46,9 +51,11 @@ public final class RelayFirmLink implements FirmLink {
         (token, sessionListener) -> {
           var relay = new Relay(port.tasks, sessionListener);
           port.tasks.addTask(
-              () ->
-                  relay.session =
-                      port.endpoint.bindWriter(firm, clientId, token, timeoutNanos, mode, relay));
+              () -> {
+                relay.session =
+                    port.endpoint.bindWriter(firm, clientId, token, timeoutNanos, mode, relay);
+                openRelays.add(relay);
+              });
           return relay;
         },
         listener);
@@ -60,6 +67,16 @@ public final class RelayFirmLink implements FirmLink {
     port.tasks.addTask(() -> port.endpoint.markLive(firm, timeoutNanos));
   }
 
+  /**
+   * Lets other gateways bind this link's firms, without the link's thread. That thread sees a lost
+   * link in its next poll. Any thread may call it.
+   */
+  public void releaseBindings() {
+    for (Relay relay : openRelays) {
+      relay.tasks.addTask(relay::releaseFirm);
+    }
+  }
+
   private ShardPort getPort(int firm) {
     return ports.get(shards.findShard(firm));
   }
@@ -69,8 +86,10 @@ public final class RelayFirmLink implements FirmLink {
     private final TaskQueue tasks;
     private final IngressSession.Listener listener;
 
-    /** Belongs to the shard's thread. */
+    // They belong to the shard's thread.
     private @Nullable IngressSession session;
+    private boolean wasBound;
+    private boolean isUnbound;
 
     /** Belongs to the link's thread. */
     private boolean isClosed;
@@ -99,16 +118,22 @@ public final class RelayFirmLink implements FirmLink {
     @Override
     public void close() {
       isClosed = true;
-      tasks.addTask(() -> requireNonNull(session).close());
+      tasks.addTask(this::closeSession);
     }
 
     @Override
     public void onBound(long token, long fenceStep) {
+      wasBound = true;
       addCallback(() -> listener.onBound(token, fenceStep));
     }
 
     @Override
     public void onUnbound(UnbindCause cause, long challenge) {
+      isUnbound = true;
+      // A session that was bound reserves its firm until it is closed.
+      if (!wasBound) {
+        openRelays.remove(this);
+      }
       addCallback(() -> listener.onUnbound(cause, challenge));
     }
 
@@ -129,6 +154,18 @@ public final class RelayFirmLink implements FirmLink {
 
     @Override
     public void onFinality(long finalStep) {}
+
+    private void closeSession() {
+      openRelays.remove(this);
+      requireNonNull(session).close();
+    }
+
+    private void releaseFirm() {
+      closeSession();
+      if (!isUnbound) {
+        onUnbound(UnbindCause.LINK_LOST, 0);
+      }
+    }
 
     private void addCallback(Runnable callback) {
       callbacks.addTask(

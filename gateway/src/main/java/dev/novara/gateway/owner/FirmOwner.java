@@ -168,7 +168,10 @@ final class FirmOwner {
     }
     try {
       if (binder.tryPassFence()) {
-        state = state == null ? new LoadedFirm(firm, writerId, context, follower, codec) : state;
+        if (state == null) {
+          follower.discardAcceptedImport(firm);
+          state = new LoadedFirm(firm, writerId, context, follower, codec);
+        }
         state.startBinding(binder.getFenceStep(), follower.getIncarnation());
         isRecovering = true;
       }
@@ -183,10 +186,11 @@ final class FirmOwner {
     }
   }
 
-  /** Call it ten times a second. */
-  void checkTimers() {
+  /** Call it ten times a second. {@code pauseNanos} is the time in which the thread did not run. */
+  void checkTimers(long pauseNanos) {
     long nowNanos = context.clock().nanoTime();
     if (state != null && isSessionStarted) {
+      state.firm.session.excludePause(pauseNanos);
       state.firm.session.checkTimers();
       state.firm.disconnectState.reportLiveness(
           timeoutNanos -> context.link().markLive(firm, timeoutNanos));

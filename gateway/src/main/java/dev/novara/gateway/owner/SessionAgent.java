@@ -4,6 +4,7 @@ import dev.novara.cluster.launch.CounterNames;
 import dev.novara.gateway.cache.CacheFollower;
 import dev.novara.gateway.cache.LaneCache;
 import dev.novara.gateway.orders.TickSizes;
+import dev.novara.gateway.session.HeartbeatTimer;
 import dev.novara.gateway.store.Commit;
 import dev.novara.gateway.store.CommitCodec;
 import dev.novara.gateway.store.Store;
@@ -11,11 +12,13 @@ import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.SessionHandler;
 import dev.novara.platform.process.Counters;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +35,7 @@ import quickfix.Message;
  * {@code post} methods are for other threads.
  */
 public final class SessionAgent implements Agent, SessionHandler, CacheFollower.Listener {
+  private static final System.Logger LOGGER = System.getLogger(SessionAgent.class.getName());
   private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -50,6 +54,7 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
   private final AtomicCounter failedLaneCount;
   private final AtomicLong timerCount = new AtomicLong();
   private final AtomicBoolean isWaiting = new AtomicBoolean();
+  private Set<Integer> unimportedFirms = Set.of();
   private int reportedConnectionCount;
   private int reportedFailedLaneCount;
   private long timerNanos;
@@ -75,7 +80,16 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
 
   @Override
   public void postConnect(Connection connection, Logon logon) {
-    postTask(() -> getOrCreateOwner(logon.firm()).connect(connection, logon));
+    postTask(
+        () -> {
+          if (unimportedFirms.contains(logon.firm())) {
+            LOGGER.log(
+                Level.WARNING, "refused firm " + logon.firm() + ": its store is not yet imported");
+            connection.discardOutput();
+          } else {
+            getOrCreateOwner(logon.firm()).connect(connection, logon);
+          }
+        });
   }
 
   @Override
@@ -86,6 +100,14 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
   @Override
   public void postEndOfInput(int firm, Connection connection, String reason) {
     postToOwner(firm, owner -> owner.endInput(connection, reason));
+  }
+
+  /**
+   * Refuses the Logons of {@code firms}, which would start new sessions, and no longer those of
+   * others.
+   */
+  public void postUnimportedFirms(Set<Integer> firms) {
+    postTask(() -> unimportedFirms = firms);
   }
 
   /** Completes the open requests and cancels of {@code firm} without a Logon. */
@@ -183,6 +205,8 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
 
   private void checkTimers() {
     long nowNanos = context.clock().nanoTime();
+    long pauseNanos =
+        nowNanos - (timerNanos - TIMER_INTERVAL_NANOS) - HeartbeatTimer.MAX_CHECK_INTERVAL_NANOS;
     timerNanos = nowNanos + TIMER_INTERVAL_NANOS;
     timerCount.incrementAndGet();
     boolean hasOutage =
@@ -191,7 +215,7 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
       if (hasOutage) {
         owner.end("the gateway gets no steps from the replicas");
       } else if (!owner.isEnded()) {
-        owner.checkTimers();
+        owner.checkTimers(pauseNanos);
       }
     }
   }

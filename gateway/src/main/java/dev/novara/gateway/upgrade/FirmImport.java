@@ -52,6 +52,7 @@ final class FirmImport {
   private long retryNanos;
   private boolean hasUnknownRequests;
   private boolean isComplete;
+  private boolean isInUse;
 
   FirmImport(
       int firm, OldStore store, OldStore.Lane lane, SessionContext context, CommitCodec codec) {
@@ -73,6 +74,11 @@ final class FirmImport {
   /** Returns whether the final log has a whole state of the firm, which need not be the store's. */
   boolean isComplete() {
     return isComplete;
+  }
+
+  /** Returns whether another program's session has refused its last bind. */
+  boolean isInUse() {
+    return isInUse;
   }
 
   /** Sets the firm's registration for cancel on disconnect, which its binds must keep. */
@@ -169,6 +175,7 @@ final class FirmImport {
     @Override
     public void onBound(int epoch, long step) {
       fenceStep = step;
+      isInUse = false;
     }
 
     @Override
@@ -178,6 +185,7 @@ final class FirmImport {
             "cannot import firm %d of %s: its bind has ended with %s"
                 .formatted(firm, store.getDirectory(), cause.name().toLowerCase(Locale.ROOT)));
       }
+      isInUse = cause == UnbindCause.FIRM_IN_USE;
       binding.close();
       attempt = null;
       retryNanos = context.clock().nanoTime() + RETRY_NANOS;

@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the firms of an {@link OldStore} to the log, each with the steps that the store has not
@@ -103,6 +105,19 @@ public final class StoreImport {
 
   public Set<Integer> getFirms() {
     return firms.keySet();
+  }
+
+  /**
+   * Returns the incomplete firms if each of them waits for the end of a binary session, or null.
+   */
+  public @Nullable Set<Integer> findWaitingFirms() {
+    if (!firms.values().stream().allMatch(firm -> firm.isComplete() || firm.isInUse())) {
+      return null;
+    }
+    return firms.entrySet().stream()
+        .filter(entry -> !entry.getValue().isComplete())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public boolean isComplete() {

@@ -37,12 +37,44 @@ final class GatewayStallTest {
   }
 
   @Test
+  void aFirmThatSendsIsNotSilentWhileTheReplicasWorkOnABacklog() {
+    venue.isFinalityStalled = true;
+    sendOrders(29_000);
+    venue.isFinalityStalled = false;
+    sendOrders(1000);
+    assertThat(firm.isLoggedOn()).isTrue();
+    assertThat(venue.countOrders(firm.number)).isPositive();
+  }
+
+  @Test
   void anOutageOfTheVenueReleasesNoFirm() {
     venue.failOver(Integer.MAX_VALUE);
     venue.hasSequencer = false;
     gateway.isFeedStalled = true;
     sendOrders(10_000);
     assertThat(firm.isConnected()).isTrue();
+  }
+
+  @Test
+  void aPauseOfTheGatewayIsNotTheFirmsSilence() {
+    firm.send("35=0");
+    simulation.runFor(10);
+    simulation.isPaused[0] = true;
+    simulation.runFor(2600);
+    simulation.isPaused[0] = false;
+    // The socket's thread has not yet read what the firm sent during the pause.
+    simulation.runFor(10);
+    simulation.exchange(firm, "35=H 11=a 54=2", "150=I 39=0");
+  }
+
+  @Test
+  void aSilentFirmStillTimesOut() {
+    venue.isFinalityStalled = true;
+    simulation.runFor(2600);
+    venue.isFinalityStalled = false;
+    simulation.runFor(50);
+    assertThat(firm.isConnected()).isFalse();
+    assertThat(venue.countOrders(firm.number)).isZero();
   }
 
   /** Sends 200 orders a second. */

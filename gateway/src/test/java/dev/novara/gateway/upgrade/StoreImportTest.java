@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.gateway.FixMessages;
+import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.model.FixSimulation;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
@@ -12,6 +13,8 @@ import dev.novara.gateway.store.Table;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.feed.ControlState;
+import dev.novara.protocol.ingress.BindMode;
+import dev.novara.protocol.ingress.UnbindCause;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,6 +130,55 @@ final class StoreImportTest {
 
     runImport();
     simulation.logOn(firm, 1, " 141=Y");
+    simulation.exchange(firm, "35=H 11=a 54=2", "39=0");
+  }
+
+  @Test
+  void anInterruptedImportIsDiscardedOnlyIfTheOperatorAcceptsItsLoss() throws IOException {
+    writeStore(Map.of());
+    enterStoredOrder();
+    startImport();
+    while (venue.countSteps(OrderType.CONTROL) < 3) {
+      tick();
+    }
+    simulation.restartGateway(0, simulation.gateways[0].tables, true);
+    SimulatedFirm firm = simulation.createFirm(FIRM);
+    firm.connect(simulation.gateways[1], " 141=Y");
+    simulation.runUntil(() -> !firm.isConnected());
+
+    simulation.logOn(firm, 0, " 141=Y");
+
+    simulation.exchange(firm, "35=D 11=a 54=2 44=100 38=1 97=Y", "35=j 58=forgotten_cl_ord_id");
+    buyOne();
+    simulation.expectReports(firm, "150=F 11= 151=9");
+    firm.disconnect();
+    simulation.logOn(firm, 1, "");
+  }
+
+  @Test
+  void aFirmThatAnotherProgramHoldsWaitsAndIsRefusedUntilItIsImported() throws IOException {
+    writeStore(Map.of());
+    enterStoredOrder();
+    FirmBinding binding =
+        simulation.gateways[1].bind(FIRM, 1, 0, BindMode.TAKE_OVER, new IdleListener());
+    simulation.runFor(10);
+    startImport();
+    assertThat(storeImport.findWaitingFirms()).isNull();
+    while (storeImport.findWaitingFirms() == null) {
+      tick();
+    }
+    assertThat(storeImport.findWaitingFirms()).containsExactly(FIRM);
+    simulation.gateways[0].agent.postUnimportedFirms(storeImport.findWaitingFirms());
+    binding.close();
+    SimulatedFirm firm = simulation.createFirm(FIRM);
+    firm.connect(simulation.gateways[0], " 141=Y");
+    simulation.runUntil(() -> !firm.isConnected());
+
+    while (!storeImport.isComplete()) {
+      tick();
+    }
+    simulation.gateways[0].agent.postUnimportedFirms(storeImport.findWaitingFirms());
+    simulation.logOn(firm, 0, " 141=Y");
     simulation.exchange(firm, "35=H 11=a 54=2", "39=0");
   }
 
@@ -302,5 +354,16 @@ final class StoreImportTest {
     assertThat(venue.clock.nanoTime()).isLessThan(TimeUnit.MINUTES.toNanos(1));
     simulation.tick();
     storeImport.poll();
+  }
+
+  private static final class IdleListener implements FirmBinding.Listener {
+    @Override
+    public void onBound(int epoch, long fenceStep) {}
+
+    @Override
+    public void onUnbound(UnbindCause cause) {}
+
+    @Override
+    public void onResponse(long id, int resultCode, long step, long detail) {}
   }
 }

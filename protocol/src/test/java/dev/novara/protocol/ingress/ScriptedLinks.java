@@ -14,23 +14,23 @@ import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** An endpoint whose sequencers a test plays. It records the callbacks of all sessions. */
-final class ScriptedLinks implements Network, IngressSession.Listener {
+public final class ScriptedLinks implements Network, IngressSession.Listener {
   static final IngressTiming TIMING = new IngressTiming(5000, 10_000_000, 50_000_000);
 
   final CachedNanoClock clock = new CachedNanoClock();
-  final IngressEndpoint endpoint = new IngressEndpoint(this, clock, TIMING);
+  public final IngressEndpoint endpoint = new IngressEndpoint(this, clock, TIMING);
   final List<String> callbacks = new ArrayList<>();
   private final Queue<Consumer<Handler>> events = new ArrayDeque<>();
 
-  final class Sequencer implements Connection {
+  public final class Sequencer implements Connection {
     /** The type and the body's length of each message that it has received. */
-    final List<List<Integer>> messages = new ArrayList<>();
+    public final List<List<Integer>> messages = new ArrayList<>();
 
     boolean isClosed;
 
     private final int version;
 
-    Sequencer() {
+    public Sequencer() {
       this(ProtocolVersions.SECOND);
     }
 
@@ -44,7 +44,7 @@ final class ScriptedLinks implements Network, IngressSession.Listener {
       endpoint.poll(0);
     }
 
-    void sendMessage(int type, long key, long... body) {
+    public void sendMessage(int type, long key, long... body) {
       sendFrame(encodeMessage(type, key, body));
     }
 
