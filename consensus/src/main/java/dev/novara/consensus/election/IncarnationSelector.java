@@ -28,15 +28,18 @@ public final class IncarnationSelector {
    * What a replica's last status says about its incarnation.
    *
    * @param hasSteps whether the log has a step of that incarnation, whose first epoch is then final
+   * @param statusCount the session's count of statuses at that time
    */
-  private record Disk(ReplicaSession session, Incarnation incarnation, boolean hasSteps) {
+  private record Disk(
+      ReplicaSession session, Incarnation incarnation, boolean hasSteps, long statusCount) {
     static Disk of(ReplicaSession session) {
       int generation = Incarnations.getGeneration(session.getPromisedEpoch());
       EpochHistory.Entry first = session.getHistory().findFirstEntry(generation);
       return new Disk(
           session,
           new Incarnation(generation, first),
-          first != null && session.getLastStep() >= first.firstStep());
+          first != null && session.getLastStep() >= first.firstStep(),
+          session.getStatusCount());
     }
 
     boolean isUnused() {
@@ -54,6 +57,10 @@ public final class IncarnationSelector {
   private final SequencerLog log;
   private List<Disk> disks = List.of();
   private @Nullable Incarnation selected;
+
+  /** The incarnation of three replicas, if it lacks what the sequencer knows as final. */
+  private @Nullable Incarnation contradicting;
+
   private boolean acceptsDataLoss;
   private final StatusChangeDetector[] changeDetectors;
 
@@ -75,8 +82,12 @@ public final class IncarnationSelector {
    */
   public void update(boolean isDataLossAccepted) {
     if (!pollChange() && acceptsDataLoss == isDataLossAccepted) {
+      if (contradicting != null) {
+        checkContradiction(contradicting);
+      }
       return;
     }
+    contradicting = null;
     settledFinalHistory = log.getFinalHistory();
     acceptsDataLoss = isDataLossAccepted;
     disks =
@@ -90,7 +101,7 @@ public final class IncarnationSelector {
         selected = candidate;
         settledFinalHistory = null;
       } else if (countHolders(candidate) >= Limits.QUORUM_SIZE) {
-        throw log.createLostHistoryException();
+        contradicting = candidate;
       }
     }
     Incarnation current = selected;
@@ -98,6 +109,18 @@ public final class IncarnationSelector {
       disk.session.setMembership(
           current == null ? Membership.UNKNOWN : classifyDisk(disk, current),
           current != null && !hasTrustedVotes(disk, current));
+    }
+  }
+
+  /** A silent replica can have been rebuilt, so each holder must have repeated its status. */
+  private void checkContradiction(Incarnation incarnation) {
+    long holderCount =
+        countDisks(
+            disk ->
+                disk.incarnation.equals(incarnation)
+                    && disk.session.getStatusCount() > disk.statusCount);
+    if (holderCount >= Limits.QUORUM_SIZE) {
+      throw log.createLostHistoryException();
     }
   }
 

@@ -47,6 +47,7 @@ public final class ReplicaSession {
   private HistoryReceiver historyReceiver = new HistoryReceiver();
   private String lastFailure = "no response";
   private boolean hasStatus;
+  private long statusCount;
   private long lastMessageNanos;
   private long connectNanos;
   private long retryDelayNanos;
@@ -217,6 +218,7 @@ public final class ReplicaSession {
                   venue.bookCapacity()));
     }
     hasStatus = true;
+    statusCount++;
     history = historyReceiver.getHistory();
     lastFailure = "no response";
     retryDelayNanos = settings.getHeartbeatIntervalNanos();
@@ -262,6 +264,11 @@ public final class ReplicaSession {
   /** As {@link #isPresent}, with a limit that does not grow with the election timeout. */
   public boolean hasRecentMessage(long nowNanos) {
     return isPresent(nowNanos) && nowNanos - lastMessageNanos <= LagMonitor.MAX_TIMEOUT_NANOS;
+  }
+
+  /** Returns the count of statuses on all connections so far. */
+  public long getStatusCount() {
+    return statusCount;
   }
 
   public int getReplicaIndex() {

@@ -380,6 +380,47 @@ class IncarnationTest {
                     && message.contains("replica1: it has disputed steps"));
   }
 
+  @Test
+  void staleStatusOfARebuiltDiskEndsNoStandby() {
+    List<MemoryStorage> oldDisks = IntStream.range(0, 5).mapToObj(this::copyDisk).toList();
+    restoreBackup();
+    cluster.hostRecords.clear();
+    startServing();
+    addFinalSteps(1);
+    Proposer standby = cluster.startSequencer(1);
+    cluster.runTimeouts(5);
+    cluster.holdRequests(0, 1);
+    replaceDisk(1, oldDisks.get(1));
+    cluster.runTimeouts(5);
+    cluster.healLinks();
+    cluster.holdResponses(1, 1);
+    cluster.runUntil(() -> cluster.isSynced(1));
+
+    List.of(3, 4).forEach(index -> replaceDisk(index, oldDisks.get(index)));
+    cluster.holdRequests(0, 3, 4);
+    cluster.runTimeouts(5);
+    cluster.healLinks();
+    cluster.runTimeouts(30);
+
+    cluster.killSequencer(0);
+    cluster.runUntil(standby::isServing);
+  }
+
+  @Test
+  void standbyExitsWhileThreeReplicasKeepReportingAnOlderIncarnation() {
+    List<MemoryStorage> oldDisks = IntStream.range(0, 5).mapToObj(this::copyDisk).toList();
+    restoreBackup();
+    startServing();
+    addFinalSteps(1);
+    cluster.startSequencer(1);
+    cluster.runTimeouts(5);
+    cluster.killSequencer(0);
+    cluster.hostRecords.clear();
+    IntStream.range(0, 5).forEach(index -> replaceDisk(index, oldDisks.get(index)));
+
+    assertThatThrownBy(() -> cluster.runTimeouts(30)).hasMessageContaining("another incarnation");
+  }
+
   private void assertOldDiskIsRefused(long finalStep) {
     startServing();
     cluster.runTimeouts(30);
