@@ -14,6 +14,7 @@ import static dev.novara.book.VenueControls.isValidLimit;
 
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.ProtocolVersions;
+import dev.novara.protocol.TickSizeCodes;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -21,7 +22,8 @@ import java.io.IOException;
 /**
  * The stored form of {@link VenueControls}: an int index and a long value for each word that is not
  * 0, by ascending index, then the int -1 and the int last trade price. If the band has an interval,
- * the int reference price follows.
+ * the int reference price follows. If the log has a tick size, the rows of the {@link
+ * TickSizeTable} are last.
  */
 final class ControlsSnapshot {
   private ControlsSnapshot() {}
@@ -41,6 +43,9 @@ final class ControlsSnapshot {
     output.writeInt(controls.getBand().getLastTradePrice());
     if (controls.hasBandInterval()) {
       output.writeInt(controls.getBand().getReferencePrice());
+    }
+    if (controls.getTickSizeCode() != 0) {
+      controls.getTickSizes().writeRows(output);
     }
   }
 
@@ -66,6 +71,10 @@ final class ControlsSnapshot {
       previousIndex = index;
     }
     readBandPrices(controls, input);
+    if (controls.getTickSizeCode() != 0) {
+      controls.getTickSizes().readRows(input);
+      controls.getTickSizes().commit();
+    }
     controls.commit();
   }
 
@@ -107,6 +116,9 @@ final class ControlsSnapshot {
     if (index == VenueControls.PROTOCOL_VERSION) {
       VenueControls.checkIsSupported(Math.clamp(value, 0, Integer.MAX_VALUE));
       return value > ProtocolVersions.FIRST;
+    }
+    if (index == VenueControls.TICK_SIZE) {
+      return TickSizeCodes.isValidCode(value);
     }
     if (index == VenueControls.BAND_INTERVAL) {
       return value > 0 && value - 1 <= Integer.MAX_VALUE;

@@ -174,10 +174,25 @@ final class StepRules {
     if (kind == ControlKind.RESET_IDS || (kind == ControlKind.ADD_FIRM && !existed)) {
       FirmTable.setLastId(base, FirmTable.getRecord(firm), 0);
     }
+    if (kind == ControlKind.RESET_IDS) {
+      controls.getTickSizes().addReset(step, firm);
+    } else if (kind == ControlKind.SET_TICK_SIZE) {
+      recordRestingOrders(step);
+    }
     if (kind == ControlKind.CLOSE) {
       return matcher.startClose(step);
     }
     return kind.cancelsOrders() ? matcher.startMassCancel(step, firm, 0) : resultCode;
+  }
+
+  /** These orders keep the previous tick size. */
+  private void recordRestingOrders(long step) {
+    for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
+      if (FirmTable.getOrderCount(base, firm) != 0) {
+        long lastOrderId = FirmTable.getLastId(base, FirmTable.getRecord(firm));
+        controls.getTickSizes().addRestingOrders(step, firm, lastOrderId);
+      }
+    }
   }
 
   private int applyRequest(long record, long step, long target, long order, boolean isCounted) {

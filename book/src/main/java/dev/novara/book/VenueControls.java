@@ -10,14 +10,17 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.TickSizeCodes;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.feed.TickSizeHistory;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The state that control steps set, and the checks that it imposes on orders. The rules are in
  * {@code docs/matching.md}. Applying a control and checking an order take constant time and
- * allocate nothing.
+ * allocate nothing, except for what the {@link TickSizeTable} records.
  *
  * <p>The book's thread changes it. Any thread may call the public getters, except those of prices;
  * it can then see a control that is not committed yet.
@@ -34,6 +37,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * 36944 + lane     the encoded LaneOwner
  * 37008 + lane     the first fence of a session that may write gateway records
  * 37072 + firm     the step that last registered it, from protocol version 2 on
+ * 32781            code of the tick size
  * 32782            protocol version, unless it is the first
  * </pre>
  */
@@ -48,6 +52,7 @@ public final class VenueControls {
   static final int KEY_STEP = 7;
   static final int VENUE = Limits.MAX_FIRMS * FIRM_WORDS;
   static final int HALTED = VENUE;
+  static final int TICK_SIZE = VENUE + 13;
   static final int PROTOCOL_VERSION = VENUE + 14;
   static final int BAND_INTERVAL = VENUE + 15;
   static final int LANE_KEY_STEPS = VENUE + 16;
@@ -88,6 +93,7 @@ public final class VenueControls {
   private int firmReserve;
 
   private final PriceBand band = new PriceBand(this);
+  private final TickSizeTable tickSizes = new TickSizeTable();
 
   public VenueControls(VenueSettings settings) {
     this.settings = settings;
@@ -118,6 +124,16 @@ public final class VenueControls {
   /** Returns the version whose formats and rules hold after the last applied step. */
   public int getProtocolVersion() {
     return (int) Math.max(ProtocolVersions.FIRST, words.get(PROTOCOL_VERSION));
+  }
+
+  /** Returns the {@link TickSizeCodes} code of the last logged tick size, or 0. */
+  public long getTickSizeCode() {
+    return words.get(TICK_SIZE);
+  }
+
+  /** Only the book's thread may call it. */
+  public List<TickSizeHistory.Entry> listTickSizes(int firm) {
+    return tickSizes.listEntries(firm);
   }
 
   public boolean isSuspended(int firm) {
@@ -303,6 +319,10 @@ public final class VenueControls {
     return PriceBand.isBeyond(side, edge, getPriceLimit(side)) ? getPriceLimit(side) : edge;
   }
 
+  TickSizeTable getTickSizes() {
+    return tickSizes;
+  }
+
   PriceBand getBand() {
     return band;
   }
@@ -310,6 +330,7 @@ public final class VenueControls {
   void commit() {
     band.commit();
     if (uncommittedControlCount > 0) {
+      tickSizes.commit();
       uncommittedControlCount = 0;
       undoCount = 0;
       committedOutcome = appliedOutcome;
@@ -327,6 +348,7 @@ public final class VenueControls {
     }
     uncommittedControlCount = 0;
     band.rollback();
+    tickSizes.rollback();
   }
 
   void reset() {
@@ -336,13 +358,14 @@ public final class VenueControls {
     undoCount = 0;
     uncommittedControlCount = 0;
     committedOutcome = 0;
+    tickSizes.reset();
     band.setPrices(0, 0);
     band.commit();
   }
 
   /** Returns 0 for the initial state. */
   long computeHash() {
-    long hash = band.computeHash();
+    long hash = band.computeHash() + tickSizes.computeHash();
     for (int index = findNextWord(0); index < STORED_WORDS; index = findNextWord(index + 1)) {
       if (index < FIRM_ORIGINS || (index >= LANE_OWNERS && index < REGISTRATION_STEPS)) {
         hash = ((hash ^ hash >>> 29) + index + 1) * 0x9E3779B97F4A7C15L + words.get(index);
@@ -390,6 +413,7 @@ public final class VenueControls {
       case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, Math.max(step, value));
       case GRANT_LANE, END_LANE_GRANT -> changeLaneOwner(kind, operand, value);
       case START_VERSION -> startVersion(operand, value);
+      case SET_TICK_SIZE -> setTickSize(step, value);
       case REVOKE_LANE_KEY ->
           operand < 0 || operand >= settings.laneCount()
               ? ResultCode.INVALID_QUANTITY
@@ -408,6 +432,17 @@ public final class VenueControls {
     setWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
     setWord(FIRM_ORIGINS + firm, step << 1);
     return setWord(firm * FIRM_WORDS + ADDED, 1);
+  }
+
+  private int setTickSize(long step, long sizeCode) {
+    if (getProtocolVersion() == ProtocolVersions.FIRST) {
+      return ResultCode.INVALID_TYPE;
+    }
+    if (!TickSizeCodes.isValidCode(sizeCode)) {
+      return ResultCode.INVALID_QUANTITY;
+    }
+    tickSizes.addSize(step, sizeCode);
+    return setWord(TICK_SIZE, sizeCode);
   }
 
   /** Accepts a version that has started, so that a command can be repeated. */

@@ -56,7 +56,8 @@ final class ReferenceControls {
 
   int applyControl(Step step, long stepNumber) {
     ControlKind kind = ControlKind.findByCode(step.price());
-    if (kind == null) {
+    // These steps are of protocol version 1.
+    if (kind == null || kind == ControlKind.SET_TICK_SIZE) {
       return ResultCode.INVALID_TYPE;
     }
     if (kind.hasFirm() && kind != ControlKind.ADD_FIRM && !firms.contains(step.firm())) {
@@ -70,7 +71,7 @@ final class ReferenceControls {
       case ADD_FIRM -> firms.add(step.firm());
       case SUSPEND_FIRM -> suspendedFirms.add(step.firm());
       case RESUME_FIRM -> suspendedFirms.remove(step.firm());
-      case CANCEL_ALL, RESET_IDS, NO_OP, START_VERSION -> {}
+      case CANCEL_ALL, RESET_IDS, NO_OP, START_VERSION, SET_TICK_SIZE -> {}
       case SET_FIRM_LIMIT -> setLimit(step.firm(), step);
       case SET_VENUE_LIMIT -> setLimit(VENUE, step);
       case SET_PRICE_BAND -> setBand(step.targetId());

@@ -90,7 +90,11 @@ public final class InProcessFirm implements Firm.Venue, AutoCloseable {
     store = new Store(lane.getFirm(NUMBER));
     try {
       firm = new Firm(store, NUMBER, instrument, () -> nowNanos, utcClock, this);
-      firm.tickSizes.applyConfiguredSize(!firm.orders.getOpenOrders().isEmpty());
+      String conflict = firm.tickSizes.findConflict(!firm.orders.getOpenOrders().isEmpty());
+      if (conflict != null) {
+        throw new IllegalStateException(conflict);
+      }
+      firm.tickSizes.applyConfiguredSize();
       lastStep = firm.getAppliedStep();
     } catch (RuntimeException exception) {
       cacheDirectory.close();

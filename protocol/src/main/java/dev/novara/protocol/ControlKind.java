@@ -64,7 +64,12 @@ public enum ControlKind {
    * Raises the cluster's protocol version to the quantity field. The target field must be {@link
    * ControlStep#VERSION_MARKER}. A build that lacks that version cannot apply the step.
    */
-  START_VERSION(19);
+  START_VERSION(19),
+  /**
+   * Sets the FIX price of one tick, for the orders that follow, to the {@link TickSizeCodes} code
+   * in the target field. It needs protocol version 2.
+   */
+  SET_TICK_SIZE(20);
 
   private static final ControlKind[] VALUES = values();
 
@@ -99,6 +104,7 @@ public enum ControlKind {
         || this == CLOSE
         || this == RESUME
         || this == SET_VENUE_LIMIT
+        || this == SET_TICK_SIZE
         || this == SET_PRICE_BAND
         || this == MOVE_PRICE_BAND;
   }

@@ -85,6 +85,7 @@ public record ControlStep(ControlKind kind, int firm, int operand, long value) {
       case MOVE_PRICE_BAND -> name + " price=" + value;
       case REVOKE_LANE_KEY, GRANT_LANE, END_LANE_GRANT -> name + " lane=" + operand;
       case START_VERSION -> name + " version=" + operand;
+      case SET_TICK_SIZE -> name + " tick_size=" + TickSizeCodes.decodeSize(value).toPlainString();
       default -> name;
     };
   }

@@ -10,6 +10,7 @@ import dev.novara.protocol.ingress.UnbindCause;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import dev.novara.simulator.FinalLog.Input;
+import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -117,6 +118,9 @@ final class GatewayService extends Service {
     }
   }
 
+  /** The tick size that its next process states, or null for none. */
+  @Nullable BigDecimal tickSize;
+
   private final int index;
   private final Host host;
   private final IngressShards shards;
@@ -169,6 +173,9 @@ final class GatewayService extends Service {
       Network network = createNetwork(process, Principal.ofGateway(index));
       network.listen(address);
       var endpoint = new IngressEndpoint(network, process, timing);
+      if (tickSize != null) {
+        endpoint.setTickSize(tickSize);
+      }
       List<Connection> shardConnections = new ArrayList<>();
       connections.add(shardConnections);
       process.startDutyCycle(

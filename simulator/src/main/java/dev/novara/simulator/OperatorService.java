@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class OperatorService extends Service {
   private static final double COMMAND_PROBABILITY = 0.3;
   private static final Set<ControlKind> SEQUENCER_KINDS =
-      Set.of(ControlKind.SET_CANCEL_ON_DISCONNECT, ControlKind.MOVE_PRICE_BAND, ControlKind.NO_OP);
+      Set.of(
+          ControlKind.SET_CANCEL_ON_DISCONNECT,
+          ControlKind.MOVE_PRICE_BAND,
+          ControlKind.NO_OP,
+          ControlKind.SET_TICK_SIZE);
   private static final List<ControlKind> DRAWN_KINDS =
       List.of(
           ControlKind.HALT,

@@ -47,7 +47,14 @@ final class AnonymityChecker implements Consumer<LogStep> {
   private static boolean isPublic(Request request) {
     return request.type() == OrderType.CONTROL
         && switch (ReferenceControls.decodeControl(request).kind()) {
-          case HALT, RESUME, CLOSE, SET_VENUE_LIMIT, SET_PRICE_BAND, MOVE_PRICE_BAND -> true;
+          case HALT,
+              RESUME,
+              CLOSE,
+              SET_VENUE_LIMIT,
+              SET_PRICE_BAND,
+              MOVE_PRICE_BAND,
+              SET_TICK_SIZE ->
+              true;
           default -> false;
         };
   }

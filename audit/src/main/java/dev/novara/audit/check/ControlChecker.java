@@ -34,7 +34,9 @@ final class ControlChecker {
   }
 
   void checkControl(long step, ControlStep control) {
-    if (control.kind() == ControlKind.MOVE_PRICE_BAND || control.kind() == ControlKind.NO_OP) {
+    if (control.kind() == ControlKind.MOVE_PRICE_BAND
+        || control.kind() == ControlKind.NO_OP
+        || control.kind() == ControlKind.SET_TICK_SIZE) {
       return;
     }
     if (step == 1 && control.kind() == ControlKind.START_VERSION) {

@@ -107,7 +107,8 @@ final class ExportRowParser {
               GRANT_LANE,
               END_LANE_GRANT,
               NO_OP,
-              START_VERSION ->
+              START_VERSION,
+              SET_TICK_SIZE ->
               false;
           case SET_FIRM_LIMIT, SET_VENUE_LIMIT ->
               operand != VenueLimit.MAX_REQUEST_RATE.getCode()

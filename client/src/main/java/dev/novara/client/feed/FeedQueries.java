@@ -21,6 +21,7 @@ import dev.novara.protocol.feed.ReplicaQuorum;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.feed.StatusReply;
+import dev.novara.protocol.feed.TickSizeHistory;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
@@ -205,6 +206,13 @@ public final class FeedQueries implements AutoCloseable {
    */
   public ControlState getControlState(long minStep) {
     return queryAny(new FeedRequest(FeedRequest.CONTROLS, 0, 0, minStep, 0), ControlState::decode);
+  }
+
+  /** Returns the tick sizes of the firm's orders. It needs protocol version 2. */
+  public TickSizeHistory getTickSizeHistory(int firm, long minStep) {
+    Ranges.checkRange("firm", firm, 0, Limits.MAX_FIRMS - 1);
+    return queryAny(
+        new FeedRequest(FeedRequest.TICK_SIZES, firm, 0, minStep, 0), TickSizeHistory::decode);
   }
 
   /** Returns the protocol version that the log has started. */

@@ -106,6 +106,7 @@ public final class BinaryGateway implements AutoCloseable {
               shard,
               network,
               IngressTiming.from(config),
+              gateway.tickSize(),
               follower,
               orderQueries,
               config.idleMode() == IdleMode.SPIN ? SPIN_NANOS : 0,

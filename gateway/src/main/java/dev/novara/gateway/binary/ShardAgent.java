@@ -14,6 +14,7 @@ import dev.novara.protocol.ingress.IngressSession;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.net.TcpNetwork;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.channels.SelectionKey;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
@@ -71,6 +72,7 @@ final class ShardAgent implements Agent, Venue {
       int shard,
       TcpNetwork network,
       IngressTiming timing,
+      BigDecimal tickSize,
       LogFollower follower,
       ReplicaQueries queries,
       long spinNanos,
@@ -86,6 +88,7 @@ final class ShardAgent implements Agent, Venue {
     finalityBoundNanos = timing.finalityBoundNanos();
     maxNoticeDelayNanos = finalityBoundNanos / 10;
     endpoint = new IngressEndpoint(network, SystemNanoClock.INSTANCE, timing);
+    endpoint.setTickSize(tickSize);
     port = new ShardPort(endpoint, network::wakeUp);
   }
 

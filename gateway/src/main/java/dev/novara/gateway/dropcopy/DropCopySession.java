@@ -9,12 +9,14 @@ import dev.novara.gateway.session.MessageFields;
 import dev.novara.gateway.session.Tags;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
+import dev.novara.protocol.feed.TickSizeHistory;
 import java.lang.System.Logger.Level;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
@@ -46,7 +48,10 @@ public final class DropCopySession implements AutoCloseable {
   private int nextNumber = 1;
   private long firstStep;
 
-  /** It starts once the Logon is valid. */
+  /** It starts once the Logon is valid, and again after each change of the tick size. */
+  private @Nullable CompletableFuture<TickSizeHistory> historyQuery;
+
+  /** It follows the first {@link #historyQuery}. */
   private @Nullable CompletableFuture<TickSizes> tickSizeQuery;
 
   /** It is null until the Logon is answered. */
@@ -82,13 +87,15 @@ public final class DropCopySession implements AutoCloseable {
 
   /** Waits briefly for trades, and sends what is due. Returns false if it could not wait. */
   public boolean poll() {
-    boolean canWait = isLoggedOn() && !connection.isCongested();
+    boolean canWait = isLoggedOn() && !connection.isCongested() && historyQuery == null;
     try {
       if (reports != null) {
         sendReports(reports);
         checkTimers();
       } else if (tickSizeQuery != null) {
         continueLogon(tickSizeQuery);
+      } else if (historyQuery != null) {
+        queryStoredSizes(historyQuery);
       } else if (finalStepQuery.isDone()) {
         checkLogon();
       }
@@ -144,6 +151,9 @@ public final class DropCopySession implements AutoCloseable {
   @Override
   public void close() {
     finalStepQuery.cancel(false);
+    if (historyQuery != null) {
+      historyQuery.cancel(false);
+    }
     if (tickSizeQuery != null) {
       tickSizeQuery.cancel(false);
     }
@@ -168,16 +178,46 @@ public final class DropCopySession implements AutoCloseable {
     } else {
       long finalStep = finalStepQuery.resultNow();
       firstStep = requestedStep == 0 ? finalStep + 1 : requestedStep;
-      tickSizeQuery =
-          tickSizeSource.findTickSizes(logon.firm(), firstStep > finalStep ? -1 : finalStep);
+      historyQuery = log.findTickSizeHistory(logon.firm(), finalStep);
+      queryStoredSizes(historyQuery);
     }
+  }
+
+  /** The cache has the sizes of the FIX orders that precede the first logged size. */
+  private void queryStoredSizes(CompletableFuture<TickSizeHistory> query) {
+    TickSizeHistory history = findHistory(query);
+    if (history != null) {
+      long minStep = history.hasAllSizesFrom(firstStep) ? -1 : finalStepQuery.resultNow();
+      tickSizeQuery = tickSizeSource.findTickSizes(logon.firm(), minStep);
+    }
+  }
+
+  /** Returns null while {@code query} runs, and after its failure, which ends the session. */
+  private @Nullable TickSizeHistory findHistory(CompletableFuture<TickSizeHistory> query) {
+    if (query.isCompletedExceptionally()) {
+      logOut("the replicas do not answer");
+    }
+    return query.state() == Future.State.SUCCESS ? query.resultNow() : null;
+  }
+
+  /** Returns whether {@code source} has the tick sizes of all steps that it has read. */
+  private boolean tryUpdateHistory(TradeReports source) {
+    if (historyQuery == null && source.getMissingHistoryStep() != 0) {
+      historyQuery = log.findTickSizeHistory(logon.firm(), source.getMissingHistoryStep());
+    }
+    TickSizeHistory history = historyQuery == null ? null : findHistory(historyQuery);
+    if (history != null) {
+      source.setHistory(history);
+      historyQuery = null;
+    }
+    return historyQuery == null && source.getMissingHistoryStep() == 0;
   }
 
   private void continueLogon(CompletableFuture<TickSizes> query) {
     if (query.isDone()) {
       startSession(query.resultNow());
     } else if (clock.nanoTime() - startNanos >= CACHE_TIMEOUT_NANOS) {
-      logOut("the gateway's cache, which has the tick sizes of earlier trades, is behind the log");
+      logOut("the gateway's cache, which has the tick sizes of earlier orders, is behind the log");
     }
   }
 
@@ -199,7 +239,7 @@ public final class DropCopySession implements AutoCloseable {
   /** The trades of a firm that does not read stay on the replicas. */
   private void sendReports(TradeReports source) {
     boolean hasPolled = false;
-    while (!connection.isCongested()) {
+    while (!connection.isCongested() && tryUpdateHistory(source)) {
       Message report = source.pollReport();
       if (report != null) {
         sendMessage(report);

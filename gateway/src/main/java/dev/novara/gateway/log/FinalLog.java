@@ -2,6 +2,7 @@ package dev.novara.gateway.log;
 
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.feed.TickSizeHistory;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public interface FinalLog extends AutoCloseable {
   CompletableFuture<Long> findFirstOrderStep(int firm, long minStep);
 
   CompletableFuture<OpenOrders> findOpenOrders(int firm, long afterOrderId, long minStep);
+
+  /** The result covers {@code minStep}, and has no entry under protocol version 1. */
+  CompletableFuture<TickSizeHistory> findTickSizeHistory(int firm, long minStep);
 
   /** Replaces the subscription, and forgets the history of the previous one. */
   void subscribe(long firstStep, FeedListener listener);

@@ -4,6 +4,7 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.feed.TickSizeHistory;
 import dev.novara.protocol.net.Credentials;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -59,6 +60,11 @@ public final class ReplicaLog implements FinalLog {
   @Override
   public CompletableFuture<OpenOrders> findOpenOrders(int firm, long afterOrderId, long minStep) {
     return queries.findOpenOrders(firm, afterOrderId, minStep);
+  }
+
+  @Override
+  public CompletableFuture<TickSizeHistory> findTickSizeHistory(int firm, long minStep) {
+    return queries.findTickSizeHistory(firm, minStep);
   }
 
   @Override

@@ -2,8 +2,11 @@ package dev.novara.gateway.log;
 
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.feed.TickSizeHistory;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,12 +57,27 @@ public final class ReplicaQueries {
   public CompletableFuture<OpenOrders> findOpenOrders(int firm, long afterOrderId, long minStep) {
     return startQuery(
         source -> {
-          // The query itself would wait for that step, and so delay those of other firms.
-          if (source.getFinalStep(minStep) < minStep) {
-            throw new NovaraException("minStep " + minStep + " is not final");
-          }
+          requireFinalStep(source, minStep);
           return source.getOpenOrders(firm, afterOrderId, minStep);
         });
+  }
+
+  public CompletableFuture<TickSizeHistory> findTickSizeHistory(int firm, long minStep) {
+    return startQuery(
+        source -> {
+          requireFinalStep(source, minStep);
+          // A replica of release 0.6.0 refuses the query.
+          return source.getProtocolVersion() == ProtocolVersions.FIRST
+              ? new TickSizeHistory(minStep, List.of())
+              : source.getTickSizeHistory(firm, minStep);
+        });
+  }
+
+  /** A query would wait for {@code minStep}, and so delay those of other firms. */
+  private static void requireFinalStep(FeedQueries source, long minStep) {
+    if (source.getFinalStep(minStep) < minStep) {
+      throw new NovaraException("minStep " + minStep + " is not final");
+    }
   }
 
   private <T> CompletableFuture<T> startQuery(Function<FeedQueries, T> query) {

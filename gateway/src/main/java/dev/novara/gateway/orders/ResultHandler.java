@@ -88,6 +88,16 @@ public final class ResultHandler {
     }
   }
 
+  /** Returns the order of {@code event} in its state before that event. */
+  public Order getOrder(Event event) {
+    Order order = findRestingOrder(event.bookOrderId());
+    if (order == null) {
+      order = Order.createForeign(event);
+    }
+    order.copySide(event);
+    return order;
+  }
+
   /** Another program can have used the id of a pending order, which then was never applied. */
   private @Nullable Order findRestingOrder(long bookOrderId) {
     Order order = orders.findOpenOrder(bookOrderId);
@@ -221,11 +231,7 @@ public final class ResultHandler {
   }
 
   private void applyEvent(FinalStep step, Event event, CancelCause cause) {
-    Order order = findRestingOrder(event.bookOrderId());
-    if (order == null) {
-      order = Order.createForeign(event);
-    }
-    order.copySide(event);
+    Order order = getOrder(event);
     Stamp stamp =
         createStamp(step, event.recordIndex(), event.kind() == EventKind.TAKER_FILL ? 'T' : 'M');
     if (event.kind() == EventKind.CANCEL) {

@@ -2,17 +2,23 @@ package dev.novara.gateway.orders;
 
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Table;
-import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.TickSizeHistory;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The tick sizes with which one firm's orders were entered. Stored prices are in ticks. */
+/**
+ * The tick sizes with which one firm's orders were entered. Stored prices are in ticks. The venue's
+ * {@link TickSizeHistory} has those of all orders from protocol version 2 on, and the firm's store
+ * has those of its FIX orders.
+ */
 public final class TickSizes {
-  /** The id of a FIX order is at least its time in microseconds, which is after the year 2001. */
+  /** The lowest id that a gateway of protocol version 1 has given to a FIX order. */
   private static final long MIN_FIX_ORDER_ID = 1_000_000_000_000_000L;
 
   private final Store store;
@@ -24,6 +30,7 @@ public final class TickSizes {
 
   private StoredSizes sizes;
   private Instrument instrument;
+  private TickSizeHistory history = new TickSizeHistory(-1, List.of());
 
   /** Each earlier size applies to the OrderIDs from the previous key to before its own. */
   private record StoredSizes(String currentSize, Map<Long, String> earlierSizesByEndId) {}
@@ -37,7 +44,11 @@ public final class TickSizes {
     this.configuredInstrument = configuredInstrument;
     storedNextId = PendingRequests.readNextId(store);
     StoredSizes stored = store.findValue(Table.FIRM_TICK_SIZES, 0L, StoredSizes.class);
-    if (stored == null) {
+    if (stored == null && storedNextId == 0) {
+      // The firm has no state, so its first commit must have the size.
+      stored = new StoredSizes(configuredInstrument.tickSize().toPlainString(), Map.of());
+      store.putValue(Table.FIRM_TICK_SIZES, 0L, stored);
+    } else if (stored == null) {
       // Store versions 3 and 4 have one size for all firms, and version 1 has none.
       String size = store.findValue(Table.TICK_SIZE, 0L, String.class);
       stored = new StoredSizes(Objects.requireNonNullElse(size, "1"), Map.of());
@@ -48,21 +59,20 @@ public final class TickSizes {
         (endId, size) -> instrumentsByEndId.put(endId, createInstrument(size)));
   }
 
-  /**
-   * Records that all further orders have the configured tick size.
-   *
-   * @throws NovaraException if that is a change, and the firm {@code hasOpenOrders}
-   */
-  public void applyConfiguredSize(boolean hasOpenOrders) {
-    if (instrument.tickSize().compareTo(configuredInstrument.tickSize()) == 0) {
+  /** Returns why a firm that {@code hasOpenOrders} cannot use the configured size, or null. */
+  public @Nullable String findConflict(boolean hasOpenOrders) {
+    return hasOpenOrders && isSizeChanging()
+        ? "tick_size is %s, but open orders were entered with %s: the operator must cancel them"
+            .formatted(configuredInstrument.tickSize().toPlainString(), sizes.currentSize)
+        : null;
+  }
+
+  /** Records that all further FIX orders have the configured size. It must have no conflict. */
+  public void applyConfiguredSize() {
+    if (!isSizeChanging()) {
       return;
     }
     String newSize = configuredInstrument.tickSize().toPlainString();
-    if (hasOpenOrders) {
-      throw new NovaraException(
-          "tick_size is %s, but open orders were entered with %s: cancel them, or run the gateway with that size"
-              .formatted(newSize, sizes.currentSize));
-    }
     Map<Long, String> earlierSizes = new HashMap<>(sizes.earlierSizesByEndId);
     earlierSizes.putIfAbsent(storedNextId, sizes.currentSize);
     instrumentsByEndId.putIfAbsent(storedNextId, instrument);
@@ -71,18 +81,42 @@ public final class TickSizes {
     store.putValue(Table.FIRM_TICK_SIZES, 0L, sizes);
   }
 
-  /** An order that the gateway rejected, or that another program entered, has the current size. */
-  public Instrument getInstrument(Order order) {
-    return order.orderId == 0 || order.clOrdId.isEmpty()
-        ? instrument
+  public void setHistory(TickSizeHistory newHistory) {
+    history = newHistory;
+  }
+
+  /** Returns the last step that the history covers, or -1. */
+  public long getHistoryStep() {
+    return history.step();
+  }
+
+  /** For a report of {@code order} in {@code step}. One that the gateway rejected has no id. */
+  public Instrument getInstrument(long step, Order order) {
+    if (order.orderId == 0) {
+      return instrument;
+    }
+    return order.isForeign()
+        ? getLoggedInstrument(history.findOrderSize(step, order.bookOrderId))
         : getStoredInstrument(order.orderId);
   }
 
-  /** For an order of any program. One that cannot be of a FIX session has the configured size. */
-  public Instrument getInstrument(long bookOrderId) {
-    return bookOrderId >= MIN_FIX_ORDER_ID && bookOrderId < storedNextId
+  /** For a trade in {@code step} of an order of any program. */
+  public Instrument getInstrument(long step, long bookOrderId) {
+    BigDecimal size = history.findOrderSize(step, bookOrderId);
+    // A log of protocol version 1 has only the ranges of ids that FIX sessions have stored.
+    return size == null && bookOrderId >= MIN_FIX_ORDER_ID && bookOrderId < storedNextId
         ? getStoredInstrument(bookOrderId)
-        : configuredInstrument;
+        : getLoggedInstrument(size);
+  }
+
+  private boolean isSizeChanging() {
+    return instrument.tickSize().compareTo(configuredInstrument.tickSize()) != 0;
+  }
+
+  /** An order that precedes every logged size has the first one. */
+  private Instrument getLoggedInstrument(@Nullable BigDecimal orderSize) {
+    BigDecimal size = orderSize == null ? history.findFirstSize() : orderSize;
+    return size == null ? configuredInstrument : createInstrument(size.toPlainString());
   }
 
   private Instrument getStoredInstrument(long orderId) {

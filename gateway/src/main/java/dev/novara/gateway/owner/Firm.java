@@ -104,7 +104,11 @@ public final class Firm implements SessionListener {
             orders,
             utcClock,
             request -> venue.submitRequest(request, commandAgeNanos));
-    var reports = new Reports(tickSizes::getInstrument, utcClock, venue.getOwnerId());
+    var reports =
+        new Reports(
+            order -> tickSizes.getInstrument(getAppliedStep(), order),
+            utcClock,
+            venue.getOwnerId());
     commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
     upgradedOrders = new UpgradedOrders(store, orders, sessionStore, commands::submitCancel);
     results =
@@ -125,6 +129,13 @@ public final class Firm implements SessionListener {
   /** Disable it for steps before which other programs' orders may have had unknown changes. */
   public void setReportsForeignOrders(boolean isEnabled) {
     reportsForeignOrders = isEnabled;
+  }
+
+  /** Returns whether {@code step}, which is not started, can concern another program's order. */
+  public boolean mayHaveForeignOrder(FinalStep step) {
+    return (step.result != null && step.request == null)
+        || step.events.stream()
+            .anyMatch(event -> pendingRequests.findOrder(event.bookOrderId()) == null);
   }
 
   /** Reports the next notice or part of {@code step}, and returns true if none is left. */
@@ -174,13 +185,8 @@ public final class Firm implements SessionListener {
     orders.markForgottenIds();
   }
 
-  /**
-   * Takes over from the previous owner, after all steps of that owner's time.
-   *
-   * @throws NovaraException if the tick size has changed, and the firm has open orders
-   */
+  /** Takes over from the previous owner, after all steps of that owner's time. */
   public void endRecovery() {
-    tickSizes.applyConfiguredSize(!orders.getOpenOrders().isEmpty());
     if (sessionStore.isMarkingPossibleResends()) {
       // The failures of the pending requests, which may have had answers, are not yet reported.
       venue.runAfterResults(sessionStore::endPossibleResends);
@@ -201,12 +207,21 @@ public final class Firm implements SessionListener {
 
   @Override
   public boolean isLogonReady() {
-    return areEarlierResultsReported && !disconnectState.isLogonUnconfirmed();
+    return areEarlierResultsReported
+        && !disconnectState.isLogonUnconfirmed()
+        && findTickSizeConflict() == null;
   }
 
   @Override
-  public @Nullable String findLogonRefusal() {
-    return areEarlierResultsReported && disconnectState.isLogonUnconfirmed()
+  public @Nullable String findLogonRefusal(boolean isTimedOut) {
+    String conflict = findTickSizeConflict();
+    // A pending request can end the open orders.
+    if (conflict != null
+        && areEarlierResultsReported
+        && (isTimedOut || pendingRequests.getRequests().isEmpty())) {
+      return conflict;
+    }
+    return isTimedOut && areEarlierResultsReported && disconnectState.isLogonUnconfirmed()
         ? "cancel on disconnect (7001) cannot be changed: the venue has not confirmed it in time"
         : null;
   }
@@ -235,6 +250,7 @@ public final class Firm implements SessionListener {
   @Override
   public void onLogon(Logon logon) {
     waitingLogon = null;
+    tickSizes.applyConfiguredSize();
     hasProvisionalResults = logon.hasProvisionalResults();
     hasVenueStatus = logon.hasVenueStatus();
     disconnectState.startSession(logon.cancelsOnDisconnect());
@@ -280,11 +296,14 @@ public final class Firm implements SessionListener {
     }
   }
 
+  private @Nullable String findTickSizeConflict() {
+    return tickSizes.findConflict(!orders.getOpenOrders().isEmpty());
+  }
+
   private void applyPart(FinalStep step, int partIndex) {
     if (partIndex > 0 && hasProvisionalResults) {
       Event event = step.events.get(partIndex - 1);
-      Order order = pendingRequests.findOrder(event.bookOrderId());
-      notices.announceEvent(order == null ? Order.createForeign(event) : order, event);
+      notices.announceEvent(results.getOrder(event), event);
     } else if (partIndex == 0 && step.result != null && step.request != null) {
       announceResponse(step.request, ResultCode.isRejection(step.result.code()));
     } else if (partIndex == 0 && step.result != null && sessionStore.isMarkingPossibleResends()) {

@@ -33,6 +33,7 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
   private final FirmCache cache;
   private final LongSupplier completeStep;
   private final ForeignOrderQuery foreignOrders;
+  private final TickSizeQuery tickSizes;
   private final StepReporter reporter;
   private final AtomicCounter failureCount;
   private final List<Runnable> nextCommitActions = new ArrayList<>();
@@ -75,7 +76,8 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
     }
     foreignOrders =
         new ForeignOrderQuery(number, store, cache, firm.orders, context.log(), context.clock());
-    reporter = new StepReporter(firm, store, cache, completeStep, foreignOrders, sender);
+    tickSizes = new TickSizeQuery(number, firm.tickSizes, context.log(), context.clock());
+    reporter = new StepReporter(firm, store, cache, completeStep, foreignOrders, tickSizes, sender);
   }
 
   /** Call it when the cache has reached the fence of a new binding. */
@@ -85,6 +87,7 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
     }
     commits.restartSending();
     reporter.limitTaskSteps(fenceStep);
+    tickSizes.startBinding(fenceStep);
     isCommitRequired = true;
   }
 

@@ -21,6 +21,7 @@ final class StepReporter {
   private final FirmCache cache;
   private final LongSupplier completeStep;
   private final ForeignOrderQuery foreignOrders;
+  private final TickSizeQuery tickSizes;
   private final RequestSender sender;
   private final Queue<FinalStep> importedSteps;
   private final Queue<Task> tasks = new ArrayDeque<>();
@@ -28,13 +29,18 @@ final class StepReporter {
   private long nextIndex;
   private long reportedStep;
 
+  /** The last step that has the tick sizes of its orders. */
+  private long pricedStep;
+
   StepReporter(
       Firm firm,
       Store store,
       FirmCache cache,
       LongSupplier completeStep,
       ForeignOrderQuery foreignOrders,
+      TickSizeQuery tickSizes,
       RequestSender sender) {
+    this.tickSizes = tickSizes;
     this.firm = firm;
     this.store = store;
     this.cache = cache;
@@ -85,16 +91,15 @@ final class StepReporter {
         }
       } else {
         FinalStep step = findNextStep();
-        if (step == null) {
+        if (step == null || !tryContinueStep(step)) {
           break;
         }
-        continueStep(step);
       }
     }
     return count;
   }
 
-  private void continueStep(FinalStep step) {
+  private boolean tryContinueStep(FinalStep step) {
     boolean isImported = !importedSteps.isEmpty();
     if (step.request == null && step.result != null && (step.isFixRequest || isImported)) {
       step.request = firm.pendingRequests.findRequest(step.result);
@@ -102,9 +107,15 @@ final class StepReporter {
         sender.handleStep(step.request, step.result.code());
       }
     }
-    firm.setReportsForeignOrders(
-        isImported
-            || (!cache.isOmittingForeignOrders() && step.step > cache.getForeignOrderStep()));
+    boolean reportsForeignOrders =
+        isImported || (!cache.isOmittingForeignOrders() && step.step > cache.getForeignOrderStep());
+    if (reportsForeignOrders && step.step != pricedStep) {
+      if (firm.mayHaveForeignOrder(step) && !tickSizes.tryComplete()) {
+        return false;
+      }
+      pricedStep = step.step;
+    }
+    firm.setReportsForeignOrders(reportsForeignOrders);
     if (firm.continueStep(step)) {
       nextStep = null;
       if (isImported) {
@@ -115,6 +126,7 @@ final class StepReporter {
       }
     }
     firm.setReportsForeignOrders(true);
+    return true;
   }
 
   private @Nullable FinalStep findNextStep() {

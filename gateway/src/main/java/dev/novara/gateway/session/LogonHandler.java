@@ -102,7 +102,7 @@ final class LogonHandler {
   boolean tryReleaseLogon(boolean isAbandoned, Runnable resetHandler) {
     Logon logon = Objects.requireNonNull(heldLogon);
     boolean isTimedOut = getLogonAgeNanos() >= LOGON_TIMEOUT_NANOS;
-    String refusal = isTimedOut ? listener.findLogonRefusal() : null;
+    String refusal = listener.findLogonRefusal(isTimedOut);
     if (!isAbandoned && refusal == null && isHeldLogonValid && !listener.isLogonReady()) {
       return false;
     }

@@ -19,8 +19,8 @@ public interface SessionListener {
    */
   boolean hasLogonSince(long nanos);
 
-  /** Returns why the waiting Logon must be refused once it has timed out, or null to wait on. */
-  @Nullable String findLogonRefusal();
+  /** Returns why the waiting Logon must be refused, or null. */
+  @Nullable String findLogonRefusal(boolean isTimedOut);
 
   /** Returns whether further messages wait, because the last Logon has not yet taken effect. */
   boolean isLogonTakingEffect();

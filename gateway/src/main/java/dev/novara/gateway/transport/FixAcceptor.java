@@ -159,6 +159,7 @@ public final class FixAcceptor implements AutoCloseable {
 
   private void serveSocket(SocketChannel channel, Future<?> logonTimeout)
       throws IOException, InterruptedException {
+    long acceptNanos = System.nanoTime();
     SSLEngine engine = tlsContext.createSSLEngine();
     engine.setUseClientMode(false);
     TlsStream stream = TlsStream.runHandshake(channel, engine, "TLSv1.3", "TLSv1.2");
@@ -167,7 +168,7 @@ public final class FixAcceptor implements AutoCloseable {
     if (message == null) {
       throw new ProtocolException("the first message is garbled");
     }
-    Logon logon = Logon.parse(message, System.nanoTime());
+    Logon logon = Logon.parse(message, acceptNanos);
     checkPassword(logon);
     logonTimeout.cancel(false);
     channel.configureBlocking(false);

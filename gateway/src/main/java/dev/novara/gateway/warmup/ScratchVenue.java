@@ -18,6 +18,7 @@ import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.feed.TickSizeHistory;
 import dev.novara.protocol.ingress.BindMode;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -175,6 +176,11 @@ final class ScratchVenue implements FirmLink {
   }
 
   private final class Log implements FinalLog {
+    @Override
+    public CompletableFuture<TickSizeHistory> findTickSizeHistory(int firm, long minStep) {
+      return completedFuture(new TickSizeHistory(minStep, List.of()));
+    }
+
     @Override
     public CompletableFuture<Start> findStart(long laneMask) {
       return completedFuture(new Start(step + 1, true));

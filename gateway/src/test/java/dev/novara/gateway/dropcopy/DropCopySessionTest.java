@@ -13,7 +13,7 @@ import dev.novara.gateway.model.SimulatedFirm;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.MessageReader;
-import dev.novara.protocol.ExpectedToFail;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderFlags;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -72,8 +72,10 @@ final class DropCopySessionTest {
     expectMessages("32=2");
   }
 
-  @Test
-  void theTradesOfFixOrdersKeepTheirTickSize() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theTradesOfFixOrdersKeepTheirTickSize(boolean logsTickSizes) throws Exception {
+    venue.logsTickSizes = logsTickSizes;
     SimulatedFirm firm = simulation.createFirm(FIRM);
     fillOrder(firm, "a", "100");
     changeTickSize("0.5");
@@ -93,9 +95,6 @@ final class DropCopySessionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a FIX session records a tick size in the log",
-      failure = "tag 31 of")
   void theTradesOfBinaryOrdersKeepTheirTickSize() throws Exception {
     logOn("141=Y", "35=A");
     venue.enterOrder(FIRM, 0, OrderFlags.SELL, 100, 1);
@@ -107,11 +106,67 @@ final class DropCopySessionTest {
   }
 
   @Test
-  void onlyALogonForEarlierTradesWaitsForTheCache() throws Exception {
+  void aBinaryIdThatContinuesTheFixOrdersHasTheNewTickSize() throws Exception {
+    SimulatedFirm firm = simulation.createFirm(FIRM);
+    fillOrder(firm, "a", "100");
+    long baseId = venue.getTimeMicros();
+    firm.disconnect();
+    simulation.runFor(1000);
+    simulation.logOn(firm, 0, "");
+    changeTickSize("0.01");
+    logOn("141=Y", "35=A");
+    venue.bindOtherProgram(FIRM, 0);
+    venue.enterOrder(FIRM, baseId, OrderFlags.SELL, 100, 1);
+    buyQuantity(1);
+    expectMessages("31=1");
+  }
+
+  @Test
+  void anOrderHasTheTickSizeOfTheStepThatEnteredIt() throws Exception {
+    logOn("141=Y", "35=A");
+    venue.enterOrder(FIRM, 1000, OrderFlags.SELL, 100, 2);
+    venue.tickSize = new BigDecimal("0.5");
+    venue.bindOtherProgram(FIRM, 0);
+    venue.enterOrder(FIRM, 1000, OrderFlags.BUY, 100, 1);
+    expectMessages("31=100", "31=50");
+
+    venue.addControl(FIRM, ControlKind.RESET_IDS, 0);
+    venue.enterOrder(FIRM, 0, OrderFlags.SELL, 100, 1);
+    buyQuantity(1);
+    expectMessages("31=50");
+
+    logOn("141=Y 7007=1", "35=A");
+    expectMessages("31=100", "31=50", "31=50");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestingOrderKeepsItsTickSizeAtAGatewayWhoseCacheIsBehind(boolean logsTickSizes)
+      throws Exception {
+    venue.logsTickSizes = logsTickSizes;
+    SimulatedFirm firm = simulation.createFirm(FIRM);
+    simulation.logOn(firm, 0, "");
+    simulation.exchange(firm, "35=D 11=a 54=2 44=100 38=1", "150=0");
+    changeTickSize("0.01");
+    simulation.restartGateway(1, ModelGateway.createEmptyTables(), false);
+    simulation.gateways[1].isFeedStalled = true;
+    connect("141=Y");
+    simulation.runFor(10);
+    simulation.gateways[1].isFeedStalled = false;
+    expectMessages("35=A");
+    buyQuantity(1);
+    expectMessages("31=100");
+  }
+
+  @Test
+  void onlyALogonForOrdersWithoutALoggedTickSizeWaitsForTheCache() throws Exception {
     fillOrder(simulation.createFirm(FIRM), "a", "100");
     simulation.restartGateway(1, ModelGateway.createEmptyTables(), false);
     simulation.gateways[1].isFeedStalled = true;
     logOn("141=Y", "35=A");
+    logOn("141=Y 7007=1", "35=A");
+
+    venue.logsTickSizes = false;
     connect("141=Y 7007=1");
     expectMessages();
     venue.clock.advance(Duration.ofSeconds(30).toNanos());

@@ -6,7 +6,9 @@ import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.TickSizeCodes;
 import dev.novara.protocol.feed.FeedRecord;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +50,9 @@ final class ModelBook {
     }
   }
 
+  static final long FIRST_TICK_SIZE_CODE = TickSizeCodes.encodeSize(BigDecimal.ONE);
+
+  long tickSizeCode = FIRST_TICK_SIZE_CODE;
   final List<RestingOrder> orders = new ArrayList<>();
   final Map<Integer, Long> timeoutsByFirm = new HashMap<>();
   private final Map<Integer, Long> lastIdsByFirm = new HashMap<>();
@@ -78,6 +83,8 @@ final class ModelBook {
   private void applyControl(int firm, ControlKind kind, long value) {
     if (kind == ControlKind.SET_CANCEL_ON_DISCONNECT) {
       timeoutsByFirm.put(firm, value);
+    } else if (kind == ControlKind.SET_TICK_SIZE) {
+      tickSizeCode = value;
     } else if (kind == ControlKind.CANCEL_ALL) {
       cancelOrders(firm);
     } else if (kind == ControlKind.CLOSE) {

@@ -16,7 +16,9 @@ import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.feed.TickSizeHistory;
 import dev.novara.protocol.ingress.BindMode;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -44,6 +46,7 @@ public final class ModelGateway implements FirmLink {
 
   final Queue<Runnable> sentMessages = new ArrayDeque<>();
   final Queue<Runnable> receivedMessages = new ArrayDeque<>();
+  final BigDecimal tickSize;
   long cycleNanos;
 
   private final ModelVenue venue;
@@ -51,6 +54,7 @@ public final class ModelGateway implements FirmLink {
   public ModelGateway(
       ModelVenue venue, List<MemoryTable> tables, Random random, boolean acceptsDataLoss) {
     this.venue = venue;
+    tickSize = venue.tickSize;
     this.tables = tables;
     List<LaneCache> lanes =
         IntStream.range(0, tables.size())
@@ -64,7 +68,7 @@ public final class ModelGateway implements FirmLink {
     return new SessionContext(
         this,
         new ModelLog(),
-        new Instrument("NOVARA", "", venue.tickSize),
+        new Instrument("NOVARA", "", tickSize),
         ModelVenue.FINALITY_BOUND_NANOS,
         venue.clock,
         venue::getTimeMicros,
@@ -150,6 +154,11 @@ public final class ModelGateway implements FirmLink {
     @Override
     public CompletableFuture<Long> findDisconnectTimeout(int firm) {
       return createAnswer(venue.getTimeoutNanos(firm));
+    }
+
+    @Override
+    public CompletableFuture<TickSizeHistory> findTickSizeHistory(int firm, long minStep) {
+      return createAnswer(venue.createTickSizeHistory(firm));
     }
 
     @Override

@@ -11,9 +11,11 @@ import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.TickSizeCodes;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.feed.TickSizeHistory;
 import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.UnbindCause;
 import java.math.BigDecimal;
@@ -55,6 +57,9 @@ public final class ModelVenue {
 
   /** That of the gateways that start from now on. */
   public BigDecimal tickSize = BigDecimal.ONE;
+
+  /** Whether the log has protocol version 2, in which it starts with the tick size 1. */
+  public boolean logsTickSizes = true;
 
   /** While it is false, nothing is bound, applied or canceled. */
   public boolean hasSequencer = true;
@@ -184,6 +189,7 @@ public final class ModelVenue {
   /** Logs the bind of a binary client, which then closes its connection. */
   public void bindOtherProgram(int firm, long timeoutNanos) {
     endBinding(firm, UnbindCause.LINK_LOST);
+    logTickSize(tickSize);
     reservationsByFirm.remove(firm);
     liveNanosByFirm.put(firm, clock.nanoTime());
     addControl(firm, ControlKind.SET_CANCEL_ON_DISCONNECT, timeoutNanos);
@@ -255,6 +261,7 @@ public final class ModelVenue {
           } else {
             endBinding(firm, UnbindCause.REPLACED);
             bindingsByFirm.put(firm, binding);
+            logTickSize(gateway.tickSize);
             addFence(firm, timeoutNanos, mode);
             binding.fenceStep = steps.size();
           }
@@ -287,6 +294,37 @@ public final class ModelVenue {
       control = new ControlStep(kind, firm, ControlStep.WRITES_RECORDS, timeoutNanos);
     }
     addStep(new Request(control.getHeader(), 0, control.value(), control.getPriceQuantity()));
+  }
+
+  TickSizeHistory createTickSizeHistory(int firm) {
+    List<TickSizeHistory.Entry> entries = new ArrayList<>();
+    if (logsTickSizes) {
+      entries.add(new TickSizeHistory.Entry(0, ModelBook.FIRST_TICK_SIZE_CODE, 0));
+    }
+    var replay = new ModelBook();
+    for (int step = 1; logsTickSizes && step <= finalStep; step++) {
+      Request request = steps.get(step - 1).request;
+      replay.applyRequest(request);
+      int kindCode = request.getType() == OrderType.CONTROL ? (int) request.priceQuantity() : 0;
+      if (kindCode == ControlKind.SET_TICK_SIZE.getCode()) {
+        long lastId =
+            replay.orders.stream()
+                .filter(order -> order.firm == firm)
+                .mapToLong(order -> order.id)
+                .max()
+                .orElse(0);
+        entries.add(new TickSizeHistory.Entry(step, request.targetId(), lastId));
+      } else if (kindCode == ControlKind.RESET_IDS.getCode() && request.getFirm() == firm) {
+        entries.add(new TickSizeHistory.Entry(step, 0, 0));
+      }
+    }
+    return new TickSizeHistory(finalStep, entries);
+  }
+
+  private void logTickSize(BigDecimal size) {
+    if (logsTickSizes && TickSizeCodes.encodeSize(size) != book.tickSizeCode) {
+      addControl(0, ControlKind.SET_TICK_SIZE, TickSizeCodes.encodeSize(size));
+    }
   }
 
   private void cancelSilentFirms() {

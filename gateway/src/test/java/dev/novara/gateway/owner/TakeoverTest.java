@@ -58,6 +58,16 @@ final class TakeoverTest {
   }
 
   @Test
+  void aNoticeOfAnotherProgramsOrderHasItsStateBeforeTheFill() {
+    venue.enterOrder(firm.number, 0, OrderFlags.SELL, 100, 1000);
+    simulation.logOn(firm, 0, " 7002=Y");
+    buyQuantity(10);
+    simulation.expectReports(firm, "7004=P 54=2 39=0 151=1000", "7004=F", "150=F 151=990");
+    buyQuantity(20);
+    simulation.expectReports(firm, "7004=P 39=1 14=10 151=990", "7004=F", "150=F 151=970");
+  }
+
+  @Test
   void aPausedGatewayThatResumesSendsAndLogsNothing() {
     enterFirstOrder();
     firm.send(ORDER + "11=b");

@@ -79,6 +79,9 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
   /** Returns, as i64, the protocol version at {@code step} or later. */
   public static final int PROTOCOL_VERSION = 20;
 
+  /** Returns firm {@code option}'s {@link TickSizeHistory} at {@code step} or later. */
+  public static final int TICK_SIZES = 25;
+
   public static FeedRequest decode(DirectBuffer buffer, int offset, int length) {
     int type = FeedMessages.decodeType(buffer, offset, length);
     FeedMessages.checkLength(length == BYTES, length);

@@ -8,10 +8,12 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.Ranges;
+import dev.novara.protocol.TickSizeCodes;
 import dev.novara.protocol.block.GatewayRecords;
 import dev.novara.protocol.lane.EventWords;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -48,6 +50,7 @@ public final class IngressEndpoint {
   /** The current report for the links of protocol version 1. */
   private final BitSet liveFirms = new BitSet(Limits.MAX_FIRMS);
 
+  private long tickSizeCode;
   private long lastSessionId;
   private long reportNanos;
 
@@ -81,6 +84,11 @@ public final class IngressEndpoint {
     long maxWaitNanos = reportNanos + timing.getReportIntervalNanos() - nowNanos;
     return workCount
         + network.poll(networkHandler, workCount > 0 ? 0 : Math.min(timeoutNanos, maxWaitNanos));
+  }
+
+  /** States the gateway's tick size on each link. Call it before the first poll. */
+  public void setTickSize(BigDecimal tickSize) {
+    tickSizeCode = TickSizeCodes.encodeSize(tickSize);
   }
 
   /** Ends the current frames, so that the running or the next poll writes them. */
@@ -273,6 +281,9 @@ public final class IngressEndpoint {
       this.connection = connection;
       isFirstVersion = connection.getCommonVersion() == ProtocolVersions.FIRST;
       writer.setConnection(connection);
+      if (tickSizeCode != 0 && !isFirstVersion) {
+        writer.beginMessage(IngressMessages.TICK_SIZE, 0, tickSizeCode, 0);
+      }
     }
 
     void sendReservation(Session session) {

@@ -54,6 +54,9 @@ public final class IngressMessages {
   /** Key: the session id of a {@link #RESERVE}. */
   public static final int END_RESERVATION = 9;
 
+  /** Key: the code of the gateway's tick size. It precedes the link's binds. */
+  public static final int TICK_SIZE = 15;
+
   /** Key: the epoch that the sender serves, or 0. Body: its final step. */
   public static final int STATUS = 16;
 
@@ -179,7 +182,7 @@ public final class IngressMessages {
       case BIND_WRITER -> bodyBytes == 3 * Long.BYTES || bodyBytes == 4 * Long.BYTES;
       case POLLS -> bodyBytes > 0 && bodyBytes % Long.BYTES == 0;
       case REQUESTS -> bodyBytes > 0 && bodyBytes % REQUEST_BYTES == 0;
-      case RELEASE, END_RESERVATION -> bodyBytes == 0;
+      case RELEASE, END_RESERVATION, TICK_SIZE -> bodyBytes == 0;
       case LIVE_FIRMS -> bodyBytes % Long.BYTES == 0 && bodyBytes <= FIRM_SET_WORDS * Long.BYTES;
       case RECORD -> bodyBytes > 0 && bodyBytes <= GatewayRecords.MAX_RECORD_BYTES;
       case STATUS, RECORD_CREDIT -> bodyBytes == Long.BYTES;

@@ -31,7 +31,10 @@ public enum UnbindCause {
   INVALID_TIMEOUT(12),
 
   /** A bind with {@link BindMode#CHANGE_TIMEOUT} has arrived after the end of its session. */
-  SESSION_ENDED(13);
+  SESSION_ENDED(13),
+
+  /** A FIX session's gateway has another tick size than the log and a connected gateway. */
+  TICK_SIZE_DIFFERS(14);
 
   private static final UnbindCause[] VALUES = values();
 
@@ -54,6 +57,9 @@ public enum UnbindCause {
 
   /** Returns whether the same bind would fail again until the operator acts. */
   public boolean isPermanent() {
-    return this == UNKNOWN_FIRM || this == NOT_A_NETWORK_FIRM || this == INVALID_TIMEOUT;
+    return this == UNKNOWN_FIRM
+        || this == NOT_A_NETWORK_FIRM
+        || this == INVALID_TIMEOUT
+        || this == TICK_SIZE_DIFFERS;
   }
 }

@@ -9,6 +9,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.feed.FeedMessages;
+import dev.novara.protocol.feed.TickSizeHistory;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
@@ -45,6 +46,10 @@ final class ControlStateReader {
       buffer.putLong(book.getControls().getLaneOwner(lane) & visibleBits);
     }
     return bytes;
+  }
+
+  static byte[] encodeTickSizes(OrderBook book, int firm) {
+    return new TickSizeHistory(book.getLastStep(), book.getControls().listTickSizes(firm)).encode();
   }
 
   static byte[] encodeProtocolVersion(OrderBook book) {

@@ -181,6 +181,13 @@ final class QueryService implements Agent, AutoCloseable {
         var query = new Query(finalStep, () -> encodeFirstOrderStep(option));
         yield applier.getQueries().submitQuery(query);
       }
+      case FeedRequest.TICK_SIZES -> {
+        refuseUnless(access.ownsFirm(option), FeedError.FORBIDDEN);
+        var query =
+            new Query(
+                finalStep, () -> ControlStateReader.encodeTickSizes(applier.getBook(), option));
+        yield applier.getQueries().submitQuery(query);
+      }
       case FeedRequest.FIRST_RECORD_STEP -> {
         refuseUnless(access.canReadGatewayRecords(), FeedError.FORBIDDEN);
         var query =

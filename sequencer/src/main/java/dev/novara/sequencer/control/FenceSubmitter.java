@@ -1,7 +1,9 @@
 package dev.novara.sequencer.control;
 
+import dev.novara.book.VenueControls;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.sequencer.ingress.Fence;
 import dev.novara.sequencer.ingress.IngressExchange;
 import java.util.Queue;
@@ -15,6 +17,7 @@ final class FenceSubmitter {
   private static final ControlStep NO_OP = ControlStep.create(ControlKind.NO_OP, 0);
 
   private final IngressExchange exchange;
+  private final VenueControls controls;
   private final BooleanSupplier hasQuorum;
   private final ControlSubmitter submitter;
   private final DisconnectMonitor disconnectMonitor;
@@ -22,10 +25,12 @@ final class FenceSubmitter {
 
   FenceSubmitter(
       IngressExchange exchange,
+      VenueControls controls,
       BooleanSupplier hasQuorum,
       ControlSubmitter submitter,
       DisconnectMonitor disconnectMonitor) {
     this.exchange = exchange;
+    this.controls = controls;
     this.hasQuorum = hasQuorum;
     this.submitter = submitter;
     this.disconnectMonitor = disconnectMonitor;
@@ -64,6 +69,17 @@ final class FenceSubmitter {
   }
 
   private boolean trySubmit(Fence fence) {
-    return submitter.isIdle() && disconnectMonitor.trySubmitFence(fence);
+    if (!submitter.isIdle()) {
+      return false;
+    }
+    long sizeCode = fence.getTickSizeCode();
+    if (sizeCode != 0
+        && sizeCode != controls.getTickSizeCode()
+        && controls.getProtocolVersion() > ProtocolVersions.FIRST) {
+      // The fence follows, and so do all orders of its session.
+      submitter.trySubmit(new ControlStep(ControlKind.SET_TICK_SIZE, 0, 0, sizeCode), (_, _) -> {});
+      return false;
+    }
+    return disconnectMonitor.trySubmitFence(fence);
   }
 }

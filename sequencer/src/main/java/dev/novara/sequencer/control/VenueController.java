@@ -65,7 +65,8 @@ public final class VenueController implements ControlHandler {
   /** Serves the binds of the ingress threads. Call it before the first poll. */
   public void setIngress(IngressExchange exchange, BooleanSupplier hasQuorum) {
     disconnectMonitor.setGatewayLanes(exchange.getLaneMask());
-    fenceSubmitter = new FenceSubmitter(exchange, hasQuorum, submitter, disconnectMonitor);
+    fenceSubmitter =
+        new FenceSubmitter(exchange, controls, hasQuorum, submitter, disconnectMonitor);
   }
 
   /** Returns the part that the round thread runs. */

@@ -8,13 +8,21 @@ public final class Fence {
   private final int firm;
   private final BindMode mode;
   private final boolean writesRecords;
+  private final long tickSizeCode;
 
   /** The write of {@link #step} publishes it. */
   private long timeoutNanos;
 
   private volatile long step = Long.MAX_VALUE;
 
-  Fence(int epoch, int firm, long timeoutNanos, BindMode mode, boolean writesRecords) {
+  Fence(
+      int epoch,
+      int firm,
+      long timeoutNanos,
+      BindMode mode,
+      boolean writesRecords,
+      long tickSizeCode) {
+    this.tickSizeCode = tickSizeCode;
     this.mode = mode;
     this.writesRecords = writesRecords;
     this.epoch = epoch;
@@ -38,6 +46,11 @@ public final class Fence {
   /** Returns whether the step repeats the logged timeout instead of {@link #getTimeoutNanos}. */
   public boolean keepsRegistration() {
     return mode.keepsRegistration();
+  }
+
+  /** Returns the code of the tick size that the log must have before the step, or 0 for any. */
+  public long getTickSizeCode() {
+    return tickSizeCode;
   }
 
   public boolean writesRecords() {

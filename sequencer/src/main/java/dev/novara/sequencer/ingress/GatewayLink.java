@@ -1,5 +1,8 @@
 package dev.novara.sequencer.ingress;
 
+import dev.novara.book.VenueControls;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.TickSizeCodes;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.LinkWriter;
@@ -31,6 +34,7 @@ final class GatewayLink {
   private long statusNanos;
   private int sentEpoch;
   private long sentFinalStep;
+  private long tickSizeCode;
 
   GatewayLink(
       int gatewayIndex,
@@ -56,6 +60,24 @@ final class GatewayLink {
 
   LinkWriter getWriter() {
     return writer;
+  }
+
+  /** Returns the code of the tick size that the open link has stated, or 0. */
+  long getTickSizeCode() {
+    return tickSizeCode;
+  }
+
+  /** Returns whether the link and the log both have a tick size, and these differ. */
+  boolean hasOtherTickSize(VenueControls controls) {
+    long loggedCode = controls.getTickSizeCode();
+    return tickSizeCode != 0 && loggedCode != 0 && tickSizeCode != loggedCode;
+  }
+
+  void setTickSizeCode(long code) {
+    if (!TickSizeCodes.isValidCode(code)) {
+      throw new MalformedDataException("a gateway stated the tick size code " + code);
+    }
+    tickSizeCode = code;
   }
 
   boolean hasConnection(Connection candidate) {
@@ -103,6 +125,7 @@ final class GatewayLink {
     writer.setConnection(null);
     connection = null;
     isOpen = false;
+    tickSizeCode = 0;
     retryIntervals = Math.min(retryIntervals + 1, MAX_RETRY_INTERVALS);
     retryNanos = nowNanos + (long) retryIntervals * timing.getReportIntervalNanos();
   }

@@ -93,6 +93,7 @@ public final class IngressAgent implements Agent {
     binder =
         new SessionBinder(
             firm -> setup.shards().findShard(firm) == shard,
+            link -> hasTickSizeConflict(link, controls),
             controls,
             timing,
             exchange.getFences(),
@@ -154,6 +155,13 @@ public final class IngressAgent implements Agent {
   @Override
   public String roleName() {
     return "ingress" + shard;
+  }
+
+  /** The log keeps its tick size while a connected gateway has it. */
+  private boolean hasTickSizeConflict(GatewayLink link, VenueControls controls) {
+    return link.hasOtherTickSize(controls)
+        && Arrays.stream(links)
+            .anyMatch(other -> other.getTickSizeCode() == controls.getTickSizeCode());
   }
 
   private int getEpoch() {
@@ -294,6 +302,7 @@ public final class IngressAgent implements Agent {
                     : BindMode.SET_TIMEOUT,
                 type == IngressMessages.BIND_WRITER,
                 frameNanos);
+        case IngressMessages.TICK_SIZE -> link.setTickSizeCode(key);
         case IngressMessages.RELEASE -> binder.onRelease(link, key, firm);
         case IngressMessages.RESERVE ->
             binder.onReserve(

@@ -29,6 +29,10 @@ final class SessionBinder {
   }
 
   private final IntPredicate isOwnFirm;
+
+  /** Whether a link's tick size differs from the logged one, which another link still has. */
+  private final Predicate<GatewayLink> hasTickSizeConflict;
+
   private final VenueControls controls;
   private final IngressTiming timing;
   private final Queue<Fence> fences;
@@ -45,12 +49,14 @@ final class SessionBinder {
   /** A restore can repeat an epoch, so {@code firstChallenge} should be random. */
   SessionBinder(
       IntPredicate isOwnFirm,
+      Predicate<GatewayLink> hasTickSizeConflict,
       VenueControls controls,
       IngressTiming timing,
       Queue<Fence> fences,
       IngressCounters counters,
       int firstChallenge) {
     this.isOwnFirm = isOwnFirm;
+    this.hasTickSizeConflict = hasTickSizeConflict;
     this.controls = controls;
     this.timing = timing;
     this.fences = fences;
@@ -84,7 +90,10 @@ final class SessionBinder {
       BindMode mode,
       boolean writesRecords,
       long nowNanos) {
-    UnbindCause refusal = findRefusal(firm, clientId, timeoutNanos, mode, nowNanos);
+    UnbindCause refusal =
+        writesRecords && epoch != 0 && hasTickSizeConflict.test(link)
+            ? UnbindCause.TICK_SIZE_DIFFERS
+            : findRefusal(firm, clientId, timeoutNanos, mode, nowNanos);
     if (refusal != null) {
       link.sendUnbound(firm, sessionId, refusal, 0);
       return;
@@ -174,7 +183,12 @@ final class SessionBinder {
         session.state = State.FENCING;
         session.fence =
             new Fence(
-                epoch, session.firm, session.timeoutNanos, session.mode, session.writesRecords);
+                epoch,
+                session.firm,
+                session.timeoutNanos,
+                session.mode,
+                session.writesRecords,
+                selectTickSizeCode(session.link));
         fences.add(session.fence);
         workCount++;
       } else if (session.state == State.FENCING && isLastFenceFinal) {
@@ -200,13 +214,22 @@ final class SessionBinder {
       if (session.state != State.BOUND) {
         continue;
       }
-      if (controls.getDisconnectTimeoutNanos(session.firm) == session.timeoutNanos) {
+      if (session.writesRecords
+          && session.link != null
+          && session.link.hasOtherTickSize(controls)) {
+        // Another shard, or a later bind, had lost or not yet seen this session's gateway.
+        session.unbind(UnbindCause.TICK_SIZE_DIFFERS);
+      } else if (controls.getDisconnectTimeoutNanos(session.firm) == session.timeoutNanos) {
         boundCount++;
       } else {
         session.unbind(UnbindCause.TIMED_OUT);
       }
     }
     counters.sessions.setRelease(boundCount);
+  }
+
+  private long selectTickSizeCode(@Nullable GatewayLink link) {
+    return link == null || hasTickSizeConflict.test(link) ? 0 : link.getTickSizeCode();
   }
 
   private @Nullable UnbindCause findRefusal(
