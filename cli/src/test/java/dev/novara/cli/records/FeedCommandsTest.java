@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.cli.CommandResult;
 import dev.novara.client.feed.FeedQueries.StatusResult;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
@@ -32,22 +34,26 @@ class FeedCommandsTest {
         new LocalClusterOptions(new VenueSettings(2, 4, 1_000), CpuLayout.createSleeping());
     try (LocalCluster cluster = LocalCluster.start(options.setSnapshotIntervalSteps(1))) {
       configFile = cluster.getConfigFile();
-      runCommand("prune").assertUserError("0 synced replicas report a snapshot");
       runCommand("order", "--firm=0", "--side=sell", "--price=100", "--quantity=5").assertSuccess();
       runCommand("order", "--firm=1", "--side=buy", "--price=101", "--quantity=7").assertSuccess();
 
-      assertThat(runCommand("tail", "--lane=1", "--to=2").assertSuccess().lines().skip(1))
+      assertThat(
+              runCommand("tail", "--lane=1", "--from=2", "--to=3").assertSuccess().lines().skip(1))
           .map(FeedCommandsTest::removeEpochAndTime)
           .containsExactly(
-              "1,EPOCH,limit,,,sell,100,5,,resting,,,,,",
-              "2,EPOCH,limit,1,1,buy,101,7,,resting,5,,,,",
-              "2,EPOCH,trade,1,1,sell,100,5,,,,,,,");
-      assertThat(runCommand("tail", "--key-of-firm=3", "--to=2").assertSuccess().lines().skip(1))
+              "2,EPOCH,limit,,,sell,100,5,,resting,,,,,",
+              "3,EPOCH,limit,1,1,buy,101,7,,resting,5,,,,",
+              "3,EPOCH,trade,1,1,sell,100,5,,,,,,,");
+      assertThat(
+              runCommand("tail", "--key-of-firm=3", "--from=2", "--to=3")
+                  .assertSuccess()
+                  .lines()
+                  .skip(1))
           .map(FeedCommandsTest::removeEpochAndTime)
           .containsExactly(
-              "1,EPOCH,limit,,,sell,100,5,,resting,,,,,",
-              "2,EPOCH,limit,,,buy,101,2,,resting,,,,,",
-              "2,EPOCH,trade,,,sell,100,5,,,,,,,");
+              "2,EPOCH,limit,,,sell,100,5,,resting,,,,,",
+              "3,EPOCH,limit,,,buy,101,2,,resting,,,,,",
+              "3,EPOCH,trade,,,sell,100,5,,,,,,,");
       runCommand("orders", "--firm=1", "--key-of-firm=3").assertUserError("covers other firms");
       assertThat(runCommand("book", "--json").assertSuccess())
           .contains("\"bids\":[{\"price\":101,\"quantity\":2}],\"asks\":[]");
@@ -62,13 +68,13 @@ class FeedCommandsTest {
               "\"client_order_id\":\"9223372036854775807\"");
       runCommand("order", "--type=mass_cancel").assertUserError("maximum client order id");
       runCommand(
-              "certificate", "--timeout-ms=60000", "--step=2", "--lane=1", "--output", certificate)
+              "certificate", "--timeout-ms=60000", "--step=3", "--lane=1", "--output", certificate)
           .assertSuccess();
       assertThat(
               runCommand(
                       "certificate",
                       "--timeout-ms=60000",
-                      "--step=2",
+                      "--step=3",
                       "--key-of-firm=0",
                       "--maker-firm=0",
                       "--maker-order-id=1",
@@ -92,13 +98,15 @@ class FeedCommandsTest {
       pipeline.addAll(CommandResult.createCommand("tail", "--config", configFile));
       assertThat(CommandResult.runProcess(new ProcessBuilder(pipeline)).errorOutput()).isEmpty();
       assertThat(runCommand("prune").assertSuccess()).contains("replica4: archived segments: 0");
+      List.of(0, 1, 2).forEach(index -> cluster.kill(new Member(Role.REPLICA, index)));
+      runCommand("prune").assertUserError("synced replicas report a snapshot, but 3 are required");
       Files.copy(
           cluster.getConfig().keyDirectory().resolve("public.keys"),
           directory.resolve("public.keys"));
     }
 
     assertThat(runNovara("verify", certificate, "--keys", directory).assertSuccess())
-        .contains("step 2 of epoch", "firm=1 client_order_id=1 type=limit side=buy price=101");
+        .contains("step 3 of epoch", "firm=1 client_order_id=1 type=limit side=buy price=101");
     byte[] altered = Files.readAllBytes(certificate);
     altered[96]++;
     CommandResult result =
@@ -122,7 +130,7 @@ class FeedCommandsTest {
               runCommand(
                       "certificate",
                       "--timeout-ms=60000",
-                      "--step=2",
+                      "--step=3",
                       "-o",
                       directory.resolve("cert"))
                   .output())
