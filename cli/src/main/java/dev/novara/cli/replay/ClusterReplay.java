@@ -56,8 +56,9 @@ final class ClusterReplay implements FeedListener {
 
   @Override
   public void onStep(FeedStep step) {
-    StepBatch page = steps.readPageOfRow(step.getStep());
-    int index = StepFile.getIndexInPage(step.getStep());
+    long row = step.getStep() - RowSender.INITIAL_STEP_COUNT;
+    StepBatch page = steps.readPageOfRow(row);
+    int index = StepFile.getIndexInPage(row);
     if (page.getType(index) == OrderType.MALFORMED) {
       // A step without effect represents an export's recorded rejection.
       writer.beginStep(
@@ -86,19 +87,21 @@ final class ClusterReplay implements FeedListener {
         event.getQuantity());
   }
 
-  private void readFeed(ClusterConfig config, long lastStep) {
+  private void readFeed(ClusterConfig config, long lastRow) {
     try (FeedClient client =
         FeedClient.create(
             KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR),
             config.getFeedAddresses(),
             this)) {
-      client.subscribe(1, FeedFilter.ALL);
-      while (client.getCompleteStep() < lastStep) {
+      client.subscribe(RowSender.INITIAL_STEP_COUNT + 1, FeedFilter.ALL);
+      while (client.getCompleteStep() < RowSender.INITIAL_STEP_COUNT + lastRow) {
         client.poll(POLL_WAIT_NANOS);
         if (client.getFailureCount() >= MAX_FEED_FAILURE_COUNT) {
           throw new NovaraException(
               "no replica serves row %d: %s"
-                  .formatted(client.getCompleteStep() + 1, client.getLastFailure()));
+                  .formatted(
+                      client.getCompleteStep() + 1 - RowSender.INITIAL_STEP_COUNT,
+                      client.getLastFailure()));
         }
       }
     }

@@ -22,6 +22,9 @@ import org.agrona.concurrent.IdleStrategy;
  * and the venue's steps of an export as the operator.
  */
 final class RowSender implements LaneListener {
+  /** The steps before the first row. A new venue without limits logs only its protocol version. */
+  static final int INITIAL_STEP_COUNT = 1;
+
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
 
@@ -68,7 +71,7 @@ final class RowSender implements LaneListener {
     if (response.isBusy()) {
       cursor.onBusy();
     } else {
-      cursor.onApplied(response.getStep());
+      cursor.onApplied(response.getStep() - INITIAL_STEP_COUNT);
     }
   }
 
@@ -121,7 +124,7 @@ final class RowSender implements LaneListener {
       return 0;
     }
     cursor.onSent();
-    cursor.onApplied(operator.sendControl(control).step());
+    cursor.onApplied(operator.sendControl(control).step() - INITIAL_STEP_COUNT);
     cursor.onFinal();
     return 1;
   }

@@ -92,7 +92,9 @@ class ExportBoundaryValuesTest {
           .atMost(Duration.ofMinutes(2))
           .until(
               () -> runNovara("export", replicaDirectory).output(),
-              text -> text.contains("\n" + steps.getStepCount() + ","));
+              text ->
+                  text.contains(
+                      "\n" + (RowSender.INITIAL_STEP_COUNT + steps.getStepCount()) + ","));
     }
   }
 

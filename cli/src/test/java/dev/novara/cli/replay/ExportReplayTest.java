@@ -45,17 +45,17 @@ class ExportReplayTest implements LaneListener {
     assertThat(offline.errorOutput()).isEmpty();
     assertThat(offline.assertSuccess().lines().skip(1))
         .containsExactly(
-            "2,reject,0,1,,,,,quantity_limit",
-            "3,rest,0,2,100,5,,,",
-            "4,rest,0,3,101,5,,,",
-            "5,reject,0,4,,,,,book_full",
-            "6,reject,0,4,,,,,duplicate_id",
-            "7,reject,0,0,,,,,invalid_id",
-            "9,reject,1,1,,,,,halted",
-            "11,trade,1,2,100,2,0,2,",
-            "12,cancel,0,2,100,3,,,",
-            "12,cancel,0,3,101,5,,,",
-            "14,rest,0,1,102,1,,,");
+            "3,reject,0,1,,,,,quantity_limit",
+            "4,rest,0,2,100,5,,,",
+            "5,rest,0,3,101,5,,,",
+            "6,reject,0,4,,,,,book_full",
+            "7,reject,0,4,,,,,duplicate_id",
+            "8,reject,0,0,,,,,invalid_id",
+            "10,reject,1,1,,,,,halted",
+            "12,trade,1,2,100,2,0,2,",
+            "13,cancel,0,2,100,3,,,",
+            "13,cancel,0,3,101,5,,,",
+            "15,rest,0,1,102,1,,,");
     assertThat(runNovara("replay", export).assertSuccess()).isEqualTo(offline.output());
   }
 
@@ -99,7 +99,7 @@ class ExportReplayTest implements LaneListener {
       return await()
           .atMost(TIMEOUT)
           .until(
-              () -> runNovara("export", replicaDirectory).output(), text -> text.contains("\n14,"));
+              () -> runNovara("export", replicaDirectory).output(), text -> text.contains("\n15,"));
     }
   }
 
