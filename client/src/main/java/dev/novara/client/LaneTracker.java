@@ -163,10 +163,10 @@ final class LaneTracker implements LaneListener {
     return queryStep >= 0 && client.getDeliveredEventStep() >= queryStep;
   }
 
-  /** Returns true while a response has changed an order that the feed has yet to deliver. */
-  boolean hasUnknownTarget() {
+  /** Returns true while a response has replaced an order that the feed has yet to deliver. */
+  boolean hasUnknownSide() {
     return !resultChanges.isEmpty()
-        && trackers.values().stream().anyMatch(OrderTracker::hasPlaceholder);
+        && trackers.values().stream().anyMatch(OrderTracker::hasUnknownSide);
   }
 
   Checkpoint createCheckpoint(OrderClient client) {
@@ -214,7 +214,9 @@ final class LaneTracker implements LaneListener {
       order =
           tracker.addOrder(
               response.getClientOrderId(), side, response.getPrice(), response.getStep());
-      order.sideSource = target == null ? null : target.findPlaceholder();
+      if (target != null) {
+        tracker.inheritSide(order, target);
+      }
     }
     resultChanges.add(applyChange(order, new Change(response.getRestingQuantity())));
   }

@@ -2,10 +2,12 @@ package dev.novara.client;
 
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,9 @@ public final class OrderTracker {
   /** The step of the queried page that ends at each id. */
   private final NavigableMap<Long, Long> pageSteps = new TreeMap<>();
 
-  private int placeholderCount;
+  /** The placeholders that have been replaced. */
+  private final Set<TrackedOrder> awaitedPlaceholders = new HashSet<>();
+
   private long provisionalPosition;
   private long finalPosition;
   private long lastOrderId;
@@ -115,13 +119,21 @@ public final class OrderTracker {
     if (target == null) {
       target = addOrder(targetId, Side.BUY, 0, Long.MAX_VALUE);
       target.isPlaceholder = true;
-      placeholderCount++;
     }
     return target;
   }
 
-  boolean hasPlaceholder() {
-    return placeholderCount > 0;
+  /** Makes {@code order} take its side from {@code target} once that is known. */
+  void inheritSide(TrackedOrder order, TrackedOrder target) {
+    order.sideSource = target.findPlaceholder();
+    if (order.sideSource != null) {
+      awaitedPlaceholders.add(order.sideSource);
+    }
+  }
+
+  /** Returns true while an order is hidden, because the feed has yet to deliver its side. */
+  boolean hasUnknownSide() {
+    return !awaitedPlaceholders.isEmpty();
   }
 
   /** Adds an order without quantity. It hides one whose id was revoked or reset. */
@@ -167,10 +179,8 @@ public final class OrderTracker {
 
   @SuppressWarnings("ReferenceEquality") // Each order is one object.
   private void removeOrder(TrackedOrder order) {
-    if (order.isPlaceholder) {
-      order.isPlaceholder = false;
-      placeholderCount--;
-    }
+    order.isPlaceholder = false;
+    awaitedPlaceholders.remove(order);
     TrackedOrder newer = orders.get(order.getClientOrderId());
     if (newer == order) {
       orders.compute(order.getClientOrderId(), (_, _) -> order.previous);

@@ -93,7 +93,7 @@ final class RequestSender {
     if (channelResult != RequestChannel.CLOSED_INTERVAL) {
       return OfferResult.RING_FULL;
     }
-    record.publishRefusal(nowNanos);
+    record.publishSendAttempt(nowNanos);
     return OfferResult.CLOSED_INTERVAL;
   }
 

@@ -179,7 +179,7 @@ public final class TradingSession implements AutoCloseable {
    */
   public boolean isReady() {
     return isLoaded
-        && !tracker.hasUnknownTarget()
+        && !tracker.hasUnknownSide()
         && client.getConnectionState() == ConnectionState.CONNECTED
         && (client instanceof LaneClient lane
             ? lane.canOfferOrder()

@@ -15,14 +15,14 @@ final class LaneHostStateTest extends ClientStartFixture {
     SessionRecord record = venue.getEventFiles().getSessionRecord(0);
     venue.clock.advance(ScriptedVenue.FINALITY_BOUND_NANOS);
     assertThat(client.offer(createOrder())).isEqualTo(OfferResult.CLOSED_INTERVAL);
-    long firstWord = record.getRefusalWord();
+    long firstWord = record.getSendAttemptWord();
     assertThat(firstWord).isNotZero();
 
     venue.clock.advance(1);
     var batch = new StepBatch(1);
     batch.add(0, OrderType.LIMIT, 0, 2, 100, 1, 0);
     assertThat(client.stageBatch(batch, venue.clock.nanoTime())).isZero();
-    assertThat(record.getRefusalWord()).isNotIn(0L, firstWord);
+    assertThat(record.getSendAttemptWord()).isNotIn(0L, firstWord);
   }
 
   @Test
@@ -31,10 +31,10 @@ final class LaneHostStateTest extends ClientStartFixture {
     SessionRecord record = venue.getEventFiles().getSessionRecord(0);
     assertThat(client.offer(createOrder())).isEqualTo(OfferResult.ENQUEUED);
     for (int count = 0; count < 2; count++) {
-      long lastWord = record.getRefusalWord();
+      long lastWord = record.getSendAttemptWord();
       venue.clock.advance(ScriptedVenue.FINALITY_BOUND_NANOS);
       client.poll();
-      assertThat(record.getRefusalWord()).isNotEqualTo(lastWord);
+      assertThat(record.getSendAttemptWord()).isNotEqualTo(lastWord);
     }
   }
 

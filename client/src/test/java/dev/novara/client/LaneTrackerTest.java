@@ -143,7 +143,7 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
     pollTracker();
     assertThat(venue.log.getLastStep()).isEqualTo(9);
     assertOrders("SELL 50@100 with id 1");
-    assertThat(tracker.hasUnknownTarget()).isTrue();
+    assertThat(tracker.hasUnknownSide()).isTrue();
 
     if (isRevoked) {
       venue.failOver(0, 1, 5);
@@ -151,7 +151,7 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
     venue.finalizeAll();
     feed.setReachable(true);
     pollTracker();
-    assertThat(tracker.hasUnknownTarget()).isFalse();
+    assertThat(tracker.hasUnknownSide()).isFalse();
     assertThat(tracker.getTracker(0).getOpenOrders())
         .allMatch(TrackedOrder::isFinal)
         .map(String::valueOf)

@@ -200,7 +200,7 @@ final class CLibraryTest {
       driver.onExit().join();
       startDriver();
     }
-    assertThat(files.getSessionRecord(0).getRefusalWord()).isNotZero();
+    assertThat(files.getSessionRecord(0).getSendAttemptWord()).isNotZero();
   }
 
   /** The cutoff stays recent enough for an offer, and too old to answer it. */

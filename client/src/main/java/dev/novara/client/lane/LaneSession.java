@@ -67,7 +67,7 @@ public final class LaneSession {
 
   /** Keeps a client that waits for a responder among the senders, which the lead follows. */
   public void publishSendAttempt(long nowNanos) {
-    record.publishRefusal(nowNanos);
+    record.publishSendAttempt(nowNanos);
   }
 
   /** Tells the sequencers that no client reads the lane's events or waits for a registration. */

@@ -49,6 +49,9 @@ public final class RemoteDispatcher {
   /** True from the start at a resume point to the end of the first bind's replay. */
   private boolean isResuming;
 
+  /** Whether the callback of an event is running, or has thrown and is yet to be repeated. */
+  private boolean isEventPending;
+
   /** The epoch of every open result and event. */
   private int epoch;
 
@@ -96,7 +99,10 @@ public final class RemoteDispatcher {
   }
 
   public boolean hasOpenResults() {
-    return requests.getUnansweredCount() != 0 || !results.isEmpty() || !events.isEmpty();
+    return requests.getUnansweredCount() != 0
+        || !results.isEmpty()
+        || !events.isEmpty()
+        || isEventPending;
   }
 
   public long getIncarnation(int resultEpoch) {
@@ -211,7 +217,9 @@ public final class RemoteDispatcher {
     putWord(OrderEvent.SEQUENCE_OFFSET, events.tail);
     putWord(OrderEvent.ORDER_ID_OFFSET, orderId);
     putWord(OrderEvent.PRICE_QUANTITY_OFFSET, priceQuantity);
+    isEventPending = true;
     listener.onEvent(event.wrap(entry));
+    isEventPending = false;
     callbackCount++;
     events.addEntry(entry);
     lastStepEventCount = step == lastEventStep ? lastStepEventCount + 1 : 1;

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.client.ConnectionState;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneListener;
+import dev.novara.client.OrderEvent;
 import dev.novara.client.RemoteClient;
 import dev.novara.client.ResumePoint;
+import dev.novara.client.TradingListener;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.client.recovery.KnownHistory;
 import dev.novara.protocol.Incarnations;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,23 @@ final class RemoteResumeTest {
     openClient(subject.client.getResumePoint(), _ -> {});
     subject.runUntilSettled();
     assertThat(subject.client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+  }
+
+  @Test
+  void eventIsOpenDuringItsCallbackAndAfterThatHasThrown() {
+    List<Boolean> openStates = new ArrayList<>();
+    LaneListener listener =
+        new TradingListener() {
+          @Override
+          public void onEvent(OrderEvent event) {
+            openStates.add(subject.client.hasOpenResults());
+            throw new UnsupportedOperationException();
+          }
+        };
+    openClient(ResumePoint.ofStep(1), listener);
+    assertThatThrownBy(subject::runUntilSettled).isInstanceOf(UnsupportedOperationException.class);
+    assertThat(openStates).containsExactly(true);
+    assertThat(subject.client.hasOpenResults()).isTrue();
   }
 
   /** Keeps two steps, and logs others until the log is longer than before. */

@@ -12,7 +12,7 @@ import dev.novara.protocol.Limits;
  * offset 16   the first step whose events the client has not consumed, or 0
  * offset 24   request id, which the client increases after it has named firms
  * offset 32   the request id whose registrations are final; the active sequencer writes it
- * offset 40   any value that changes with each offer that a closed interval refuses
+ * offset 40   any value that changes while offers are refused, or requests stay unanswered
  * offset 48   a heartbeat that has stayed unchanged for the timeout; the sequencers write it
  * offset 56   the {@link DueCancels}, which the sequencers write
  * offset 128  two bits per firm: 0 not named, 1 cancel on disconnect, 2 end its registration,
@@ -28,7 +28,7 @@ public final class SessionRecord {
   private static final int EVENT_STEP_OFFSET = 16;
   private static final int REQUEST_ID_OFFSET = 24;
   private static final int CONFIRMED_ID_OFFSET = 32;
-  private static final int REFUSAL_OFFSET = 40;
+  private static final int SEND_ATTEMPT_OFFSET = 40;
   private static final int EXPIRED_HEARTBEAT_OFFSET = 48;
   private static final int DUE_CANCELS_OFFSET = 56;
   private static final int FIRMS_OFFSET = 128;
@@ -68,13 +68,13 @@ public final class SessionRecord {
     return memory.getLongAcquire(address + HEARTBEAT_OFFSET);
   }
 
-  public long getRefusalWord() {
-    return memory.getLongAcquire(address + REFUSAL_OFFSET);
+  public long getSendAttemptWord() {
+    return memory.getLongAcquire(address + SEND_ATTEMPT_OFFSET);
   }
 
   /** Shows that the client sends although its tail cannot move, as on a host without a guard. */
-  public void publishRefusal(long nowNanos) {
-    memory.putLongRelease(address + REFUSAL_OFFSET, nowNanos);
+  public void publishSendAttempt(long nowNanos) {
+    memory.putLongRelease(address + SEND_ATTEMPT_OFFSET, nowNanos);
   }
 
   public void publishHeartbeat(long heartbeat) {

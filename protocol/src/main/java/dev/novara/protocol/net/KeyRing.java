@@ -95,6 +95,17 @@ final class KeyRing {
     }
   }
 
+  /** Adopts the list that another process has stored in the key directory. It reads the disk. */
+  void reloadList() {
+    try {
+      if (directory != null) {
+        offerList(MemberFile.readList(directory));
+      }
+    } catch (NovaraException exception) {
+      LOGGER.log(Level.WARNING, "cannot read the member list again: " + exception.getMessage());
+    }
+  }
+
   /**
    * A replica's confirmation of a list is a promise. Others get it again from the replicas. A
    * replaced replica confirms nothing, and must stop.

@@ -37,11 +37,13 @@ final class MemberGossip {
   private final Map<InetSocketAddress, Server> servers = new HashMap<>();
   private boolean isPending;
   private long checkNanos;
+  private long reloadNanos;
 
   MemberGossip(Credentials credentials, MemberExchange exchange, NanoClock clock) {
     this.credentials = credentials;
     this.exchange = exchange;
     this.clock = clock;
+    reloadNanos = clock.nanoTime();
   }
 
   void onVersionAnnounced(InetSocketAddress address, long version) {
@@ -54,6 +56,17 @@ final class MemberGossip {
     server.announcedVersion = version;
     server.isAnnouncementNew = true;
     scheduleCheck();
+  }
+
+  /**
+   * Makes a firm's program read its key directory again. It connects only while it needs a feed, so
+   * every replica can have moved without a notice to it.
+   */
+  void onConnectFailed() {
+    if (credentials.getSelf().role().isParticipant() && clock.nanoTime() - reloadNanos >= 0) {
+      reloadNanos = clock.nanoTime() + MAX_RETRY_NANOS;
+      MemberTasks.startTask(credentials.getKeyRing()::reloadList);
+    }
   }
 
   void onOwnListChanged() {

@@ -381,6 +381,8 @@ public final class TcpNetwork implements Network {
         Buffers buffers = connection.releaseBuffers();
         if (buffers != null) {
           freeBuffers.push(buffers);
+        } else if (connection.isOutbound()) {
+          gossip.onConnectFailed();
         }
         if (buffers != null || connection.isOutbound()) {
           callCount++;

@@ -138,6 +138,21 @@ class MemberGossipTest extends MemberFixture {
     assertThat(replica.network.getMemberState().replicaIds()).containsOnly(0L);
   }
 
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void laneClientReadsItsKeyDirectoryAgainWhenAConnectionFails() throws IOException {
+    Node client = startNode(Principal.ofLane(0));
+    Node silentServer = startNode(SEQUENCER);
+    MemberList list = replaceServer(REPLICA);
+    MemberFile.storeList(client.host, list);
+    // Only the client polls, so its handshake stays unanswered.
+    client.network.connect(silentServer.network.getListenAddress(), REPLICA).close();
+    while (client.network.getMemberState().version() != list.getVersion()) {
+      client.network.poll(client.events, 100_000);
+    }
+    assertThat(client.network.getMemberState().replicaIds()).contains(list.getVersion());
+  }
+
   private Node startNode(Principal principal) throws IOException {
     Path host = copyHost();
     Credentials credentials = loadCredentials(host, principal);

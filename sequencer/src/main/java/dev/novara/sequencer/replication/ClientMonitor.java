@@ -92,7 +92,7 @@ public final class ClientMonitor {
         lane -> sessions[lane].getHeartbeat(),
         lane ->
             memory.getLongAcquire(laneAddresses[lane] + LaneLayout.getTailOffset(lane))
-                + sessions[lane].getRefusalWord(),
+                + sessions[lane].getSendAttemptWord(),
         lane -> sessions[lane].isRequestPending(),
         nowNanos);
   }
