@@ -11,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -59,30 +61,33 @@ final class LastLogFile {
       return;
     }
     Pattern pattern = createIdentityPattern(clusterId);
-    long intactCount = log.findIntactCount(pattern);
+    Optional<MatchResult> recoveredIdentity = log.findIntactIdentity(pattern);
+    long intactCount = recoveredIdentity.map(LastLogFile::parseCount).orElse(0L);
     // The library's cleaner can copy an identity forward, also into a file without a commit.
-    long recoveredCount = intactCount;
-    for (int index = files.size() - 2; recoveredCount == 0 && index >= 0; index--) {
-      recoveredCount = new LastLogFile(files.get(index)).findIntactCount(pattern);
+    for (int index = files.size() - 2; recoveredIdentity.isEmpty() && index >= 0; index--) {
+      recoveredIdentity = new LastLogFile(files.get(index)).findIntactIdentity(pattern);
     }
-    long maxRecoveredCount = recoveredCount;
+    long recoveredCount = recoveredIdentity.map(LastLogFile::parseCount).orElse(0L);
     List<MatchResult> lostIdentities =
         log.findIdentities(pattern)
-            .filter(identity -> parseCount(identity) > maxRecoveredCount)
+            .filter(identity -> parseCount(identity) > recoveredCount)
             .toList();
-    if (lostIdentities.isEmpty()) {
-      return;
-    }
     long firstLostCount =
-        intactCount == 0 ? parseCount(lostIdentities.getFirst()) : intactCount + 1;
-    long flushedCount = parseCount(lostIdentities.getLast()) - 1;
-    for (Path markerFile : markerFiles) {
-      long storeId = new BigInteger(lostIdentities.getLast().group(1)).longValue();
-      flushedCount = Math.max(flushedCount, CommitMarker.readCommitCount(markerFile, storeId));
+        intactCount == 0 && !lostIdentities.isEmpty()
+            ? parseCount(lostIdentities.getFirst())
+            : recoveredCount + 1;
+    long flushedCount = lostIdentities.isEmpty() ? 0 : parseCount(lostIdentities.getLast()) - 1;
+    // The damage can hide the last identity, or change its store id.
+    for (MatchResult identity :
+        Stream.concat(recoveredIdentity.stream(), lostIdentities.stream()).toList()) {
+      long storeId = new BigInteger(identity.group(1)).longValue();
+      for (Path markerFile : markerFiles) {
+        flushedCount = Math.max(flushedCount, CommitMarker.readCommitCount(markerFile, storeId));
+      }
     }
     if (flushedCount >= firstLostCount) {
       throw new NovaraException(
-          "%s is damaged at byte %d, in commit %d of %d: put an intact copy of it back, or move %s away"
+          "%s is damaged at byte %d, in commit %d of %d: put the latest intact copy of it back, or move %s away"
               .formatted(file, log.bytes.position(), firstLostCount, flushedCount, directory));
     }
   }
@@ -131,14 +136,12 @@ final class LastLogFile {
             .formatted(Long.toString(clusterId).length()));
   }
 
-  private long findIntactCount(Pattern pattern) {
+  private Optional<MatchResult> findIntactIdentity(Pattern pattern) {
     return findIdentities(pattern)
         .filter(
             identity ->
                 identity.start() < commitEnd || nonTransactionalOffsets.get(identity.start()))
-        .mapToLong(LastLogFile::parseCount)
-        .max()
-        .orElse(0);
+        .max(Comparator.comparingLong(LastLogFile::parseCount));
   }
 
   private Stream<MatchResult> findIdentities(Pattern pattern) {

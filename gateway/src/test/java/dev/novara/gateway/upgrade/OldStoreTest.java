@@ -10,7 +10,6 @@ import com.sleepycat.je.EnvironmentConfig;
 import dev.novara.gateway.InProcessFirm;
 import dev.novara.gateway.store.Json;
 import dev.novara.gateway.store.Table;
-import dev.novara.protocol.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,13 +132,11 @@ final class OldStoreTest {
     assertThat(file).hasBinaryContent(bytes);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "only that record shows a commit",
-      failure = "is an old copy, with 1 of 2 commits")
-  void damageToTheLastCommitsStoreIdIsRefused() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 13, 36})
+  void damageToTheLastCommitsStoreIdIsRefused(int relativeOffset) throws Exception {
     writeCommits("a", "b");
-    assertDamageNearStoreIdIsRefused(3);
+    assertDamageNearStoreIdIsRefused(relativeOffset);
   }
 
   /** The cleaner moves the identity into the last file, which has no intact commit. */
