@@ -2,6 +2,7 @@ package dev.novara.gateway.dropcopy;
 
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.gateway.log.FeedOutageDetector;
 import dev.novara.gateway.log.FinalLog;
 import dev.novara.gateway.orders.TickSizes;
 import dev.novara.gateway.session.HeartbeatTimer;
@@ -45,6 +46,7 @@ public final class DropCopySession implements AutoCloseable {
   private final HeartbeatTimer timer;
   private final EpochMicroClock utcClock;
   private final CompletableFuture<Long> finalStepQuery;
+  private final FeedOutageDetector outageDetector = new FeedOutageDetector();
   private int nextNumber = 1;
   private long firstStep;
 
@@ -253,7 +255,12 @@ public final class DropCopySession implements AutoCloseable {
   }
 
   private void checkTimers() {
-    if (timer.isTimedOut()) {
+    String feedFailure = log.findFailure();
+    if (outageDetector.checkOutage(feedFailure != null, 0, clock.nanoTime())) {
+      // Heartbeats would claim that the firm has no trades. The cause names the venue's hosts.
+      LOGGER.log(Level.WARNING, "no replica serves a drop copy: " + feedFailure);
+      logOut("the gateway gets no trades from the replicas");
+    } else if (timer.isTimedOut()) {
       logOut("Timed out waiting for heartbeat");
     } else if (timer.isTestRequestDue()) {
       timer.recordTestRequest();

@@ -3,7 +3,7 @@ package dev.novara.gateway.log;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells when a session thread must release its firms, because its feed delivers nothing. A feed
+ * Tells when sessions must move to another gateway, because their feed delivers nothing. A feed
  * that only lags is no outage: every gateway has the same replicas.
  */
 public final class FeedOutageDetector {
@@ -27,7 +27,7 @@ public final class FeedOutageDetector {
   }
 
   /**
-   * Returns whether the feed has an outage. Call it ten times a second.
+   * Returns whether the feed has an outage. Call it at least ten times a second.
    *
    * @param isAwaiting whether firms need the feed, and it is not current although a sequencer
    *     serves

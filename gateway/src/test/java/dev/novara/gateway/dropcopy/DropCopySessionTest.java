@@ -231,6 +231,20 @@ final class DropCopySessionTest {
   }
 
   @Test
+  void aFeedThatEveryReplicaHasFailedEndsTheSession() throws Exception {
+    logOn("141=Y", "35=A");
+    simulation.gateways[1].isFeedStalled = true;
+    expectMessages();
+    simulation.gateways[1].feedFailure = "no response within the timeout";
+    for (int count = 0; count < 49; count++) {
+      simulation.runFor(99);
+      expectMessages();
+    }
+    simulation.runFor(99);
+    expectMessages("35=5");
+  }
+
+  @Test
   void aStepThatIsInNoArchiveGetsALogout() throws Exception {
     buyQuantity(1);
     venue.firstStoredStep = 2;

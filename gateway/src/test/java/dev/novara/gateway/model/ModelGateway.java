@@ -39,6 +39,12 @@ public final class ModelGateway implements FirmLink {
   /** While it is set, the feed delivers nothing. */
   public boolean isFeedStalled;
 
+  /** While it is set, the feed announces the final step, and delivers nothing. */
+  public boolean isFeedBehind;
+
+  /** The last failure of a feed that every replica has failed, or null. */
+  public String feedFailure;
+
   public boolean areQueriesFailing;
 
   /** How many steps, and how many messages in each direction of the link, a cycle moves. */
@@ -210,7 +216,7 @@ public final class ModelGateway implements FirmLink {
       }
       listener.onFinality(venue.finalStep, venue.history);
       int count = 0;
-      for (; count < batchSize && completeStep < venue.finalStep; count++) {
+      for (; !isFeedBehind && count < batchSize && completeStep < venue.finalStep; count++) {
         deliverStep(venue.steps.get(completeStep++));
       }
       if (count > 0) {
@@ -238,7 +244,7 @@ public final class ModelGateway implements FirmLink {
 
     @Override
     public String findFailure() {
-      return null;
+      return feedFailure;
     }
 
     @Override

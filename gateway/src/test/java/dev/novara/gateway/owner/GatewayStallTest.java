@@ -38,12 +38,20 @@ final class GatewayStallTest {
 
   @Test
   void aFirmThatSendsIsNotSilentWhileTheReplicasWorkOnABacklog() {
-    venue.isFinalityStalled = true;
+    gateway.isFeedBehind = true;
     sendOrders(29_000);
-    venue.isFinalityStalled = false;
+    gateway.isFeedBehind = false;
     sendOrders(1000);
     assertThat(firm.isLoggedOn()).isTrue();
     assertThat(venue.countOrders(firm.number)).isPositive();
+  }
+
+  @Test
+  void aBacklogWithoutAnyDeliveryReleasesTheFirmsAfterThirtySeconds() {
+    gateway.isFeedBehind = true;
+    sendOrders(30_200);
+    assertThat(firm.isConnected()).isFalse();
+    simulation.logOn(firm, 1, " 141=Y");
   }
 
   @Test
@@ -69,9 +77,9 @@ final class GatewayStallTest {
 
   @Test
   void aSilentFirmStillTimesOut() {
-    venue.isFinalityStalled = true;
+    gateway.isFeedBehind = true;
     simulation.runFor(2600);
-    venue.isFinalityStalled = false;
+    gateway.isFeedBehind = false;
     simulation.runFor(50);
     assertThat(firm.isConnected()).isFalse();
     assertThat(venue.countOrders(firm.number)).isZero();
