@@ -12,6 +12,7 @@ import dev.novara.gateway.store.CommitCodec;
 import dev.novara.gateway.store.Store;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.NovaraException;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.List;
@@ -260,17 +261,16 @@ public final class CacheFollower implements AutoCloseable {
         continue;
       }
       FirmCache firm = lane.getFirm(entry.firm());
+      if (firm.findFailure() != null) {
+        continue;
+      }
       if (entry.finalStep() != null) {
         firm.addStep(entry.finalStep());
         continue;
       }
       int number = entry.firm();
-      Commit commit =
-          firm.addRecord(entry.step(), entry.record(), records -> decodeCommit(number, records));
+      Commit commit = applyRecord(firm, entry);
       if (commit != null) {
-        if (SessionStore.hasLogon(commit)) {
-          firm.recordLogon(clock.nanoTime());
-        }
         listener.onCommit(number, commit);
       }
     }
@@ -291,6 +291,25 @@ public final class CacheFollower implements AutoCloseable {
             .forEach(firm -> acceptedCommitCounts.put(firm, getFirm(firm).getCommitCount()));
       }
       firstCatchUp.complete(null);
+    }
+  }
+
+  /** Returns the commit that it completes. A record that is invalid fails only its firm. */
+  private @Nullable Commit applyRecord(FirmCache firm, FinalStepReader.Entry entry) {
+    try {
+      Commit commit =
+          firm.addRecord(
+              entry.step(), entry.record(), records -> decodeCommit(entry.firm(), records));
+      if (commit != null && SessionStore.hasLogon(commit)) {
+        firm.recordLogon(clock.nanoTime());
+      }
+      return commit;
+    } catch (NovaraException exception) {
+      String reason =
+          "its record of step " + entry.step() + " cannot be read: " + exception.getMessage();
+      LOGGER.log(Level.ERROR, "firm " + entry.firm() + " gets no FIX session, because " + reason);
+      firm.setFailure(reason);
+      return null;
     }
   }
 

@@ -26,6 +26,7 @@ public final class FirmCache implements Store.FinalState {
   /** Its table is deleted first, so an interrupted deletion leaves a firm without state. */
   private static final Key SUMMARY_KEY = new Key(Byte.MIN_VALUE, 0L);
 
+  private static final Key FAILURE_KEY = new Key(-3, 0L);
   private static final int RECORD_TABLE = -2;
   private static final int STEP_TABLE = -1;
 
@@ -60,6 +61,7 @@ public final class FirmCache implements Store.FinalState {
   private final int firm;
   private final WriteBuffer buffer;
   private final Summary summary;
+  private @Nullable String failure;
 
   /** The step of the first queued entry, or 0 if it is unknown. */
   private long firstQueuedStep;
@@ -75,6 +77,18 @@ public final class FirmCache implements Store.FinalState {
     summary =
         Objects.requireNonNullElseGet(
             buffer.findValue(firm, SUMMARY_KEY, Summary.class), Summary::new);
+    failure = buffer.findValue(firm, FAILURE_KEY, String.class);
+  }
+
+  /** Returns why the firm's state ends before one of its records, or null. */
+  public @Nullable String findFailure() {
+    return failure;
+  }
+
+  /** The caller must pass no further record or step. */
+  void setFailure(String reason) {
+    failure = reason;
+    buffer.putValue(firm, FAILURE_KEY, reason);
   }
 
   public long getCommitCount() {

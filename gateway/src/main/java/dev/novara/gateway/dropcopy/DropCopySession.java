@@ -216,7 +216,9 @@ public final class DropCopySession implements AutoCloseable {
   }
 
   private void continueLogon(CompletableFuture<TickSizes> query) {
-    if (query.isDone()) {
+    if (query.isCompletedExceptionally()) {
+      logOut(String.valueOf(query.exceptionNow().getMessage()));
+    } else if (query.isDone()) {
       startSession(query.resultNow());
     } else if (clock.nanoTime() - startNanos >= CACHE_TIMEOUT_NANOS) {
       logOut("the gateway's cache, which has the tick sizes of earlier orders, is behind the log");

@@ -11,6 +11,7 @@ import dev.novara.gateway.store.CommitCodec;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
+import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.ingress.BindMode;
 import java.lang.System.Logger.Level;
@@ -38,6 +39,8 @@ import quickfix.Message;
 final class FirmOwner {
   /** How long the first Logon waits for a sequencer, and for the cache to catch up. */
   static final long START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  static final String INVALID_STATE_COUNTER_NAME = "fix_invalid_states_total";
 
   private static final System.Logger LOGGER = System.getLogger(FirmOwner.class.getName());
 
@@ -159,6 +162,10 @@ final class FirmOwner {
 
   /** Does one duty cycle, and returns whether the next one has work at once. */
   boolean poll(InputShare input) {
+    String cacheFailure = follower.getFirm(firm).findFailure();
+    if (cacheFailure != null) {
+      endWithInvalidState(cacheFailure);
+    }
     String failure = binder.findFailure();
     if (!isEnded && failure != null) {
       end(failure);
@@ -180,6 +187,9 @@ final class FirmOwner {
         updateBinding();
       }
       return hasWork;
+    } catch (MalformedDataException exception) {
+      endWithInvalidState(String.valueOf(exception.getMessage()));
+      return false;
     } catch (NovaraException exception) {
       end(String.valueOf(exception.getMessage()));
       return false;
@@ -191,7 +201,7 @@ final class FirmOwner {
     long nowNanos = context.clock().nanoTime();
     if (state != null && isSessionStarted) {
       state.firm.session.excludePause(pauseNanos);
-      state.firm.session.checkTimers();
+      callSession(state, FixSession::checkTimers);
       state.firm.disconnectState.reportLiveness(
           timeoutNanos -> context.link().markLive(firm, timeoutNanos));
     }
@@ -231,9 +241,24 @@ final class FirmOwner {
 
   private void passInput(Consumer<FixSession> input) {
     if (state != null && isSessionStarted) {
-      input.accept(state.firm.session);
+      callSession(state, input);
     } else {
       waitingInput.add(input);
+    }
+  }
+
+  private void callSession(LoadedFirm loaded, Consumer<FixSession> call) {
+    try {
+      call.accept(loaded.firm.session);
+    } catch (MalformedDataException exception) {
+      endWithInvalidState(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private void endWithInvalidState(String reason) {
+    if (!isEnded) {
+      context.counters().getCounter(INVALID_STATE_COUNTER_NAME).increment();
+      end(reason);
     }
   }
 

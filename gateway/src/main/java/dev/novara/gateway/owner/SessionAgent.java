@@ -12,6 +12,7 @@ import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.SessionHandler;
 import dev.novara.platform.process.Counters;
+import dev.novara.protocol.MalformedDataException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,6 +76,7 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
     input = new InputShare(counters.getCounter("fix_received_messages_total"));
     failedLaneCount = counters.getCounter("fix_lanes_without_feed");
     var unused = counters.getCounter("fix_busy_requests_total");
+    unused = counters.getCounter(FirmOwner.INVALID_STATE_COUNTER_NAME);
     timerNanos = context.clock().nanoTime();
   }
 
@@ -248,8 +250,12 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
 
   private boolean tryAnswerQuery(TickSizeQuery query) {
     if (follower.hasSessionsThrough(query.firm, query.minStep)) {
-      query.result.complete(
-          new TickSizes(new Store(follower.getFirm(query.firm)), context.instrument()));
+      try {
+        query.result.complete(
+            new TickSizes(new Store(follower.getFirm(query.firm)), context.instrument()));
+      } catch (MalformedDataException exception) {
+        query.result.completeExceptionally(exception);
+      }
     }
     return query.result.isDone();
   }

@@ -7,6 +7,7 @@ import dev.novara.gateway.store.Key;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
 import dev.novara.gateway.store.Table;
+import dev.novara.protocol.MalformedDataException;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
@@ -239,7 +240,7 @@ public final class SessionStore implements MessageStore {
     try {
       return new Message(text);
     } catch (InvalidMessage exception) {
-      throw new IllegalStateException("a stored report is invalid", exception);
+      throw new MalformedDataException("a stored report is invalid: " + exception.getMessage());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.novara.gateway.store;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.novara.protocol.MalformedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -37,11 +38,13 @@ public final class Json {
     }
   }
 
+  /** Throws {@link MalformedDataException} if {@code bytes} are no value of {@code type}. */
   public static <T> T decodeValue(byte[] bytes, Class<T> type) {
     try {
       return MAPPER.readValue(bytes, type);
     } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      throw new MalformedDataException(
+          "a stored %s is invalid: %s".formatted(type.getSimpleName(), exception.getMessage()));
     }
   }
 

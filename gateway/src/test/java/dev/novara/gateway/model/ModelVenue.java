@@ -175,6 +175,14 @@ public final class ModelVenue {
             header, baseId + steps.size() + 1, 0, StepBatch.packPriceQuantity(price, quantity)));
   }
 
+  /** Logs {@code bytes} as a gateway record of {@code firm}. */
+  public void addRecord(int firm, byte[] bytes) {
+    if (blockIndex == steps.size()) {
+      addControl(0, ControlKind.NO_OP, 0);
+    }
+    steps.get(blockIndex).gatewayRecords.add(new GatewayRecord(firm, bytes));
+  }
+
   /** Logs the marker of a store that release 0.5.0 committed at {@code timeMillis}. */
   public void addMarker(int firm, long timeMillis) {
     addStep(
@@ -404,13 +412,7 @@ public final class ModelVenue {
 
     @Override
     public void sendRecord(byte[] record) {
-      sendMessage(
-          () -> {
-            if (blockIndex == steps.size()) {
-              addControl(0, ControlKind.NO_OP, 0);
-            }
-            steps.get(blockIndex).gatewayRecords.add(new GatewayRecord(firm, record));
-          });
+      sendMessage(() -> addRecord(firm, record));
     }
 
     @Override
