@@ -54,6 +54,10 @@ class DisconnectRebuildTest {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       Cluster cluster = scenario.cluster;
       restOrderAndDisconnect(scenario);
+      // The next client does not name the firm, so the session record keeps no decision for it.
+      ClientService client = cluster.clients.getFirst();
+      client.enable();
+      client.restartWithOptions(options -> options);
       SequencerService active = scenario.getActive();
       SequencerService standby = scenario.getStandby();
       standby.disable();
