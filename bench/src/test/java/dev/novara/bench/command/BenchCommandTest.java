@@ -187,7 +187,8 @@ class BenchCommandTest {
     try (LocalCluster cluster = LocalCluster.start(venueFile, directory.resolve("logs"))) {
       runCommand("--config=" + venueFile)
           .assertUserError("not created for testing", "--allow-trading");
-      assertThat(getFinalStep(cluster)).isZero();
+      // The first step starts the protocol version.
+      assertThat(getFinalStep(cluster)).isLessThanOrEqualTo(1);
     }
 
     Path testFile = createClusterFile("test");
