@@ -85,6 +85,7 @@ public final class VenueControls {
   private int nonZeroWordCount;
   private long appliedOutcome;
   private volatile long committedOutcome;
+  private volatile long committedControlCount;
 
   // These follow from the reserve's percentage and the count of firms, by divisions.
   private volatile int unreservedCapacity;
@@ -243,6 +244,11 @@ public final class VenueControls {
     return committedOutcome >>> Byte.SIZE;
   }
 
+  /** Returns a count that rises with each committed control, after its step and result are set. */
+  public long getCommittedControlCount() {
+    return committedControlCount;
+  }
+
   /** Returns ACCEPTED or the rejection of {@link #getCommittedControlStep}. */
   public int getCommittedControlResult() {
     return (int) committedOutcome & 0xFF;
@@ -331,9 +337,11 @@ public final class VenueControls {
     band.commit();
     if (uncommittedControlCount > 0) {
       tickSizes.commit();
+      long newCount = committedControlCount + uncommittedControlCount;
       uncommittedControlCount = 0;
       undoCount = 0;
       committedOutcome = appliedOutcome;
+      committedControlCount = newCount;
     }
   }
 

@@ -6,7 +6,9 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes one control at a time to the round thread, and learns its step from the book. */
@@ -20,7 +22,10 @@ final class ControlSubmitter {
   private final VenueControls controls;
   private final VenueStepSink sink;
   private @Nullable CommitListener openListener;
-  private long previousStep;
+
+  /** The book's count of committed controls after the open request. */
+  private long endCount;
+
   private long bandResetCount;
 
   ControlSubmitter(VenueControls controls, VenueStepSink sink) {
@@ -36,6 +41,7 @@ final class ControlSubmitter {
   boolean trySubmit(ControlStep control, CommitListener listener) {
     return trySubmit(
         () -> sink.requestControl(control),
+        1,
         (step, resultCode) -> {
           if (resetsBand(control.kind()) && !ResultCode.isRejection(resultCode)) {
             bandResetCount++;
@@ -50,21 +56,27 @@ final class ControlSubmitter {
   }
 
   /**
-   * Submits a cancel on disconnect and the control that ends the registration, with no request
-   * between them. Returns false while another step of the venue is open.
+   * Submits for each firm a cancel on disconnect and the control that ends the registration, with
+   * no request between them. Returns false while another step of the venue is open.
    */
-  boolean trySubmitDisconnect(int firm, CommitListener listener) {
-    long cancelHeader = StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0);
-    var end = ControlStep.create(ControlKind.SET_CANCEL_ON_DISCONNECT, firm);
-    long[] words = {cancelHeader, 0, 0, 0, end.getHeader(), 0, end.value(), end.getPriceQuantity()};
-    return trySubmit(() -> sink.requestVenueStep(words), listener);
+  boolean trySubmitDisconnects(int[] firms, CommitListener listener) {
+    long[] words =
+        Arrays.stream(firms).boxed().flatMapToLong(ControlSubmitter::encodeDisconnect).toArray();
+    return trySubmit(() -> sink.requestVenueStep(words), firms.length, listener);
   }
 
-  private boolean trySubmit(BooleanSupplier request, CommitListener listener) {
+  private static LongStream encodeDisconnect(int firm) {
+    long cancelHeader = StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0);
+    var end = ControlStep.create(ControlKind.SET_CANCEL_ON_DISCONNECT, firm);
+    return LongStream.of(
+        cancelHeader, 0, 0, 0, end.getHeader(), 0, end.value(), end.getPriceQuantity());
+  }
+
+  private boolean trySubmit(BooleanSupplier request, int controlCount, CommitListener listener) {
     if (!isIdle()) {
       return false;
     }
-    previousStep = controls.getCommittedControlStep();
+    endCount = controls.getCommittedControlCount() + controlCount;
     if (!request.getAsBoolean()) {
       return false;
     }
@@ -80,7 +92,7 @@ final class ControlSubmitter {
 
   void poll() {
     CommitListener listener = openListener;
-    if (listener != null && controls.getCommittedControlStep() != previousStep) {
+    if (listener != null && controls.getCommittedControlCount() >= endCount) {
       openListener = null;
       listener.onCommit(controls.getCommittedControlStep(), controls.getCommittedControlResult());
     }

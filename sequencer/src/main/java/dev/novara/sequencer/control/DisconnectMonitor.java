@@ -16,6 +16,7 @@ import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.sequencer.ingress.Fence;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.status.AtomicCounter;
 
 /**
@@ -35,6 +36,12 @@ final class DisconnectMonitor {
 
   /** The same for the reports of another host, and one interval for their transmission. */
   private static final int REMOTE_MARGIN_INTERVALS = 3;
+
+  /**
+   * One request cancels for a firm per this time of the response bound. The round serves no lane
+   * meanwhile, but in a sleeping cluster each request waits for two threads to wake up.
+   */
+  private static final int BOUND_NANOS_PER_CANCEL = 100_000;
 
   private final LaneWatch[] lanes;
   private final VenueControls controls;
@@ -485,7 +492,12 @@ final class DisconnectMonitor {
   }
 
   private boolean tryCancel(LaneWatch watch, int firm) {
-    if (!submitter.trySubmitDisconnect(firm, watch)) {
+    int[] firms =
+        IntStream.iterate(firm, next -> next < Limits.MAX_FIRMS, next -> next + lanes.length)
+            .filter(this::isCancelDue)
+            .limit(Math.max(1, boundNanos / BOUND_NANOS_PER_CANCEL))
+            .toArray();
+    if (!submitter.trySubmitDisconnects(firms, watch)) {
       return false;
     }
     watch.isPassComplete = false;

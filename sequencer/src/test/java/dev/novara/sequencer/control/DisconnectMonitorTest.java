@@ -15,6 +15,9 @@ import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.lang.foreign.Arena;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,6 +116,38 @@ final class DisconnectMonitorTest {
       assertThat(isGateClosedAfterStart(files, book, 1)).isFalse();
       record.publishHeartbeat(2);
       assertThat(isGateClosedAfterStart(files, book, 1)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 2", "1000000, 1"})
+  void cancelsOfALaneShareARequestIfTheBoundIsLong(int boundNanos, int expectedRequestCount) {
+    try (var arena = Arena.ofConfined();
+        var book = new OrderBook(VENUE)) {
+      for (int firm = 0; firm < 2; firm++) {
+        var control = new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, firm, 0, 10_000_000);
+        applySteps(
+            book, new long[] {control.getHeader(), 0, control.value(), control.getPriceQuantity()});
+      }
+      Queue<long[]> requests = new ArrayDeque<>();
+      var submitter = new ControlSubmitter(book.getControls(), requests::add);
+      var files = EventFiles.allocate(arena, new EventSettings(1, 1, 64, 8));
+      DisconnectMonitor monitor =
+          createMonitor(files, book, new RegistrationGate(), submitter, boundNanos);
+
+      int requestCount = 0;
+      for (long nowMillis = 1; nowMillis < 30; nowMillis++) {
+        requestCount += monitor.poll(nowMillis * 1_000_000, 1, 0);
+        long[] words = requests.poll();
+        for (int index = 0; words != null && index < words.length; index += 4) {
+          assertThat(submitter.isIdle()).as("is idle before the last step").isFalse();
+          applySteps(book, Arrays.copyOfRange(words, index, index + 4));
+          submitter.poll();
+        }
+      }
+
+      assertThat(requestCount).isEqualTo(expectedRequestCount);
+      assertThat(book.getLastStep()).isEqualTo(6);
     }
   }
 
