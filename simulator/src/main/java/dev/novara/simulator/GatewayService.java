@@ -37,6 +37,9 @@ final class GatewayService extends Service {
 
   record Request(long token, Input input, int slackNanos) implements Command {}
 
+  /** The request expires {@code freshNanos} after the gateway has read it. */
+  record TimedRequest(long token, Input input, long freshNanos) implements Command {}
+
   record SendRecord(long token, DirectBuffer bytes) implements Command {}
 
   record Heartbeat() implements Command {}
@@ -183,7 +186,7 @@ final class GatewayService extends Service {
             int workCount = 0;
             for (Connection connection : List.copyOf(shardConnections)) {
               for (Command command; (command = connection.commands.poll()) != null; workCount++) {
-                if (!runCommand(endpoint, connection, command)) {
+                if (!runCommand(endpoint, connection, command, process.nanoTime())) {
                   shardConnections.remove(connection);
                 }
               }
@@ -194,9 +197,18 @@ final class GatewayService extends Service {
     }
   }
 
+  private static DirectBuffer encodeRequest(Input input, int slackNanos) {
+    var record = new UnsafeBuffer(new byte[IngressMessages.REQUEST_BYTES]);
+    record.putLong(0, IngressMessages.packRequestHeader(input.header(), slackNanos));
+    record.putLong(Long.BYTES, input.clientOrderId());
+    record.putLong(2 * Long.BYTES, input.targetOrderId());
+    record.putLong(3 * Long.BYTES, input.priceQuantity());
+    return record;
+  }
+
   /** Returns false if the connection has ended. */
   private static boolean runCommand(
-      IngressEndpoint endpoint, Connection connection, Command command) {
+      IngressEndpoint endpoint, Connection connection, Command command, long nowNanos) {
     IngressSession session = connection.session;
     switch (command) {
       case Bind bind -> {
@@ -213,14 +225,10 @@ final class GatewayService extends Service {
                 : endpoint.bind(
                     connection.firm, bind.clientId, bind.token, bind.timeoutNanos, connection);
       }
-      case Request(long token, Input input, int slackNanos) when session != null -> {
-        var record = new UnsafeBuffer(new byte[IngressMessages.REQUEST_BYTES]);
-        record.putLong(0, IngressMessages.packRequestHeader(input.header(), slackNanos));
-        record.putLong(Long.BYTES, input.clientOrderId());
-        record.putLong(2 * Long.BYTES, input.targetOrderId());
-        record.putLong(3 * Long.BYTES, input.priceQuantity());
-        session.sendRequests(token, record, 0, 1);
-      }
+      case Request(long token, Input input, int slackNanos) when session != null ->
+          session.sendRequests(token, encodeRequest(input, slackNanos), 0, 1);
+      case TimedRequest(long token, Input input, long freshNanos) when session != null ->
+          session.sendTimedRequest(token, encodeRequest(input, 0), 0, nowNanos + freshNanos);
       case SendRecord(long token, DirectBuffer bytes) when session != null ->
           session.sendRecord(token, bytes, 0, bytes.capacity());
       case Close _ -> {

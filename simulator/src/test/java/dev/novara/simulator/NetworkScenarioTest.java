@@ -14,6 +14,8 @@ import dev.novara.simulator.GatewayService.Close;
 import dev.novara.simulator.GatewayService.Connection;
 import dev.novara.simulator.GatewayService.Notice;
 import dev.novara.simulator.GatewayService.Request;
+import dev.novara.simulator.GatewayService.Response;
+import dev.novara.simulator.GatewayService.TimedRequest;
 import dev.novara.simulator.GatewayService.Unbound;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -255,6 +257,29 @@ class NetworkScenarioTest {
     assertThat(firm.getHistory().getBindCount()).isEqualTo(bindCount);
     connection.commands.add(new Close());
     firm.getHistory().checkLog();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  void requestThatWaitsForAPausedSequencerIsAppliedOnlyUntilItsDeadline(int pauseMillis) {
+    remote.firms.forEach(each -> each.setPolling(false));
+    remote.firms.forEach(RemoteFirm::restart);
+    cluster.sequencers.stream().filter(other -> other != getActive()).forEach(Service::disable);
+    cluster.runFor(5 * MILLISECOND);
+    Connection connection = firm.getGateway().connect(OTHER_FIRM);
+    long token = ((Bound) bindOtherClient(connection)).token();
+    var cancel = new Input(StepBatch.packHeader(OTHER_FIRM, OrderType.CANCEL, 0), 1L << 40, 1, 0);
+    SequencerService active = getActive();
+
+    active.setPaused(true);
+    connection.commands.add(new TimedRequest(token, cancel, 20 * MILLISECOND));
+    cluster.runFor(pauseMillis * MILLISECOND);
+    active.setPaused(false);
+    cluster.waitUntil("the request is answered", () -> !connection.notices.isEmpty());
+
+    assertThat(((Response) connection.notices.remove()).result() == 0)
+        .as("is BUSY")
+        .isEqualTo(pauseMillis > 20);
   }
 
   private Notice bindOtherClient(Connection connection) {

@@ -10,6 +10,7 @@ import dev.novara.protocol.ingress.UnbindCause;
  */
 public interface FirmBinding {
   int MAX_RECORD_BYTES = GatewayRecords.MAX_RECORD_BYTES;
+  long NO_DEADLINE = Long.MAX_VALUE;
 
   /** Returns whether it is bound, and can take one more record and request. */
   boolean hasCapacity();
@@ -24,8 +25,10 @@ public interface FirmBinding {
    * As {@link #sendRecord}, with a request whose step will follow the record.
    *
    * @param header see {@code IngressMessages.packRequestHeader}
+   * @param deadlineNanos the time from which the request gets BUSY, or {@link #NO_DEADLINE}
    */
-  void sendRequest(byte[] record, long header, long id, long targetId, long priceQuantity);
+  void sendRequest(
+      byte[] record, long header, long id, long targetId, long priceQuantity, long deadlineNanos);
 
   /**
    * Lets another client bind the firm. It is needed after {@code onUnbound} too. No callback

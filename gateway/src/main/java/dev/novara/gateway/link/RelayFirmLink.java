@@ -106,6 +106,12 @@ public final class RelayFirmLink implements FirmLink {
     }
 
     @Override
+    public void sendTimedRequest(long token, DirectBuffer buffer, int offset, long deadlineNanos) {
+      tasks.addTask(
+          () -> requireNonNull(session).sendTimedRequest(token, buffer, offset, deadlineNanos));
+    }
+
+    @Override
     public void sendRecord(long token, DirectBuffer buffer, int offset, int length) {
       tasks.addTask(() -> requireNonNull(session).sendRecord(token, buffer, offset, length));
     }

@@ -58,12 +58,18 @@ final class SessionBinding implements FirmBinding, IngressSession.Listener {
   }
 
   @Override
-  public void sendRequest(byte[] record, long header, long id, long targetId, long priceQuantity) {
+  public void sendRequest(
+      byte[] record, long header, long id, long targetId, long priceQuantity, long deadlineNanos) {
     sendRecord(record);
     var request = ByteBuffer.allocate(IngressMessages.REQUEST_BYTES).order(LITTLE_ENDIAN);
     request.putLong(header).putLong(id).putLong(targetId).putLong(priceQuantity);
     openIds.addLong(id);
-    session.sendRequests(token, new UnsafeBuffer(request.array()), 0, 1);
+    var buffer = new UnsafeBuffer(request.array());
+    if (deadlineNanos == NO_DEADLINE) {
+      session.sendRequests(token, buffer, 0, 1);
+    } else {
+      session.sendTimedRequest(token, buffer, 0, deadlineNanos);
+    }
   }
 
   @Override

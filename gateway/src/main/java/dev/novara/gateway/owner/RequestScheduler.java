@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +52,17 @@ final class RequestScheduler {
   private long lastAppliedId;
   private int retryCount;
 
-  private record QueuedRequest(LaneRequest request, long deadlineNanos) {
+  @FunctionalInterface
+  interface Sender {
+    /** {@code staleNanos} is when an order becomes stale. Returns whether it was sent. */
+    boolean trySend(LaneRequest request, long staleNanos);
+  }
+
+  private record QueuedRequest(LaneRequest request, long deadlineNanos, long staleNanos) {
     QueuedRequest limitOrderDeadline(long maxDeadlineNanos) {
       return request.isCancel() || deadlineNanos - maxDeadlineNanos <= 0
           ? this
-          : new QueuedRequest(request, maxDeadlineNanos);
+          : new QueuedRequest(request, maxDeadlineNanos, staleNanos);
     }
 
     boolean isDisconnectCancel() {
@@ -81,7 +86,7 @@ final class RequestScheduler {
     }
     long waitNanos =
         request.isCancel() ? getCancelTimeoutNanos() : Math.min(timeoutNanos, freshNanos);
-    var queued = new QueuedRequest(request, nowNanos + waitNanos);
+    var queued = new QueuedRequest(request, nowNanos + waitNanos, nowNanos + freshNanos);
     if (queued.isDisconnectCancel()) {
       limitOrderDeadlines(nowNanos + ENDED_SESSION_TIMEOUT_NANOS);
     }
@@ -119,8 +124,8 @@ final class RequestScheduler {
     }
   }
 
-  /** Fails what has expired. {@code binding} offers a request, and returns whether it was sent. */
-  void offerRequests(Predicate<LaneRequest> binding, long nowNanos) {
+  /** Fails what has expired. It then offers the next batch. */
+  void offerRequests(Sender sender, long nowNanos) {
     expireRequests(nowNanos);
     if (!offeredRequests.isEmpty()) {
       return;
@@ -135,7 +140,7 @@ final class RequestScheduler {
     while (!requests.isEmpty()
         && offeredRequests.size() < MAX_BATCH_SIZE
         && isTargetKnown(requests.getFirst().request)
-        && binding.test(requests.getFirst().request)) {
+        && sender.trySend(requests.getFirst().request, requests.getFirst().staleNanos)) {
       offeredRequests.add(requests.removeFirst());
     }
   }
@@ -183,7 +188,7 @@ final class RequestScheduler {
         && request.id() == lastAppliedId
         && retryCount < MAX_REVOKED_RETRY_COUNT
         && offeredRequests.isEmpty()) {
-      requeueRequest(new QueuedRequest(request, nowNanos + getCancelTimeoutNanos()));
+      requeueRequest(new QueuedRequest(request, nowNanos + getCancelTimeoutNanos(), nowNanos));
     } else {
       failureSink.accept(request);
     }

@@ -75,7 +75,8 @@ final class RequestSender {
    */
   void sendRequests(@Nullable FirmBinding binding, Predicate<LaneRequest> isCommitted) {
     scheduler.offerRequests(
-        request -> binding != null && isCommitted.test(request) && trySend(binding, request),
+        (request, staleNanos) ->
+            binding != null && isCommitted.test(request) && trySend(binding, request, staleNanos),
         clock.nanoTime());
   }
 
@@ -126,7 +127,7 @@ final class RequestSender {
     openRequests.clear();
   }
 
-  private boolean trySend(FirmBinding binding, LaneRequest request) {
+  private boolean trySend(FirmBinding binding, LaneRequest request, long staleNanos) {
     if (!binding.hasCapacity()) {
       return false;
     }
@@ -137,7 +138,8 @@ final class RequestSender {
             request.getHeader(), request.isCancel() ? cancelSlackNanos : 0),
         request.id(),
         targetId,
-        StepBatch.packPriceQuantity(request.price(), request.quantity()));
+        StepBatch.packPriceQuantity(request.price(), request.quantity()),
+        request.isCancel() ? FirmBinding.NO_DEADLINE : staleNanos);
     addOpenRequest(request);
     return true;
   }

@@ -135,7 +135,12 @@ final class ScratchVenue implements FirmLink {
     /** {@code record} is empty. */
     @Override
     public void sendRequest(
-        byte[] record, long header, long id, long targetId, long priceQuantity) {
+        byte[] record,
+        long header,
+        long id,
+        long targetId,
+        long priceQuantity,
+        long deadlineNanos) {
       makerId = makerId == 0 ? id : makerId;
       steps.add(() -> logRequest(header, id, targetId, priceQuantity));
     }

@@ -130,6 +130,12 @@ final class ModelSequencer {
     }
 
     @Override
+    public void sendTimedRequest(
+        long requestToken, DirectBuffer buffer, int offset, long deadlineNanos) {
+      throw new UnsupportedOperationException("a binary request has no deadline");
+    }
+
+    @Override
     public void sendRecord(long recordToken, DirectBuffer buffer, int offset, int length) {
       throw new UnsupportedOperationException("a binary session has no gateway records");
     }

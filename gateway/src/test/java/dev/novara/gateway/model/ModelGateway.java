@@ -45,6 +45,9 @@ public final class ModelGateway implements FirmLink {
   /** The last failure of a feed that every replica has failed, or null. */
   public String feedFailure;
 
+  /** While it is set, its messages wait for the sequencer. */
+  public boolean isLinkStalled;
+
   public boolean areQueriesFailing;
 
   /** How many steps, and how many messages in each direction of the link, a cycle moves. */
@@ -96,7 +99,9 @@ public final class ModelGateway implements FirmLink {
 
   public void runCycle() {
     cycleNanos = venue.clock.nanoTime();
-    runMessages(sentMessages);
+    if (!isLinkStalled) {
+      runMessages(sentMessages);
+    }
     agent.doWork();
   }
 

@@ -417,10 +417,16 @@ public final class ModelVenue {
 
     @Override
     public void sendRequest(
-        byte[] record, long header, long id, long targetId, long priceQuantity) {
+        byte[] record,
+        long header,
+        long id,
+        long targetId,
+        long priceQuantity,
+        long deadlineNanos) {
       sendMessage(
           () -> {
-            int code = isBusy.getAsBoolean() ? 0 : forcedResultCode;
+            int code =
+                isBusy.getAsBoolean() || clock.nanoTime() > deadlineNanos ? 0 : forcedResultCode;
             if (code < 0) {
               long[] words = addStep(new Request(header & 0xFFFFFF, id, targetId, priceQuantity));
               code = ((FeedStep) ModelGateway.wrapRecord(words)).getResultCode();

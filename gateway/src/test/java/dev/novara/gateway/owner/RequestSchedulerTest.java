@@ -54,9 +54,9 @@ final class RequestSchedulerTest {
     addRequest(1, RequestType.CANCEL, nowNanos);
     addRequest(2, RequestType.LIMIT, nowNanos);
     addRequest(3, RequestType.LIMIT, nowNanos - Command.MAX_AGE.toNanos() + POLL_NANOS);
-    scheduler.offerRequests(_ -> false, nowNanos + POLL_NANOS);
+    scheduler.offerRequests((_, _) -> false, nowNanos + POLL_NANOS);
     assertThat(failedIds).containsExactly(3L);
-    scheduler.offerRequests(offeredRequests::add, nowNanos + TIMEOUT_NANOS);
+    scheduler.offerRequests((request, _) -> offeredRequests.add(request), nowNanos + TIMEOUT_NANOS);
     assertThat(failedIds).containsExactly(3L, 2L);
     assertThat(offeredRequests).extracting(LaneRequest::id).containsExactly(1L);
   }
@@ -68,7 +68,7 @@ final class RequestSchedulerTest {
     for (long lastOfferNanos = 0;
         appliedIds.isEmpty() && failedIds.isEmpty();
         nowNanos += POLL_NANOS) {
-      scheduler.offerRequests(offeredRequests::add, nowNanos);
+      scheduler.offerRequests((request, _) -> offeredRequests.add(request), nowNanos);
       if (offeredRequests.size() > offerCount) {
         offerCount++;
         boolean isApplied = nowNanos > TIMEOUT_NANOS && nowNanos - lastOfferNanos == POLL_NANOS;
@@ -109,12 +109,12 @@ final class RequestSchedulerTest {
     List.of(earlierCancel, cancel)
         .forEach(request -> scheduler.addRequest(request, nowNanos, nowNanos));
     for (boolean isBusy : List.of(true, false)) {
-      scheduler.offerRequests(offeredRequests::add, nowNanos);
+      scheduler.offerRequests((request, _) -> offeredRequests.add(request), nowNanos);
       scheduler.handleResponse(isBusy, nowNanos);
-      scheduler.offerRequests(offeredRequests::add, nowNanos);
+      scheduler.offerRequests((request, _) -> offeredRequests.add(request), nowNanos);
       scheduler.handleResponse(isBusy, nowNanos);
     }
-    scheduler.offerRequests(offeredRequests::add, nowNanos);
+    scheduler.offerRequests((request, _) -> offeredRequests.add(request), nowNanos);
     assertThat(offeredRequests).containsExactly(first, earlierCancel, first, earlierCancel, cancel);
     assertThat(failedIds).isEmpty();
   }
@@ -156,7 +156,7 @@ final class RequestSchedulerTest {
     scheduler = createScheduler(Command.MAX_AGE.toNanos());
     addRequest(1, RequestType.LIMIT, nowNanos);
     addRequest(2, RequestType.LIMIT, nowNanos);
-    scheduler.offerRequests(offeredRequests::add, nowNanos);
+    scheduler.offerRequests((request, _) -> offeredRequests.add(request), nowNanos);
     offeredRequests.clear();
     var cancel =
         new LaneRequest(
@@ -166,7 +166,7 @@ final class RequestSchedulerTest {
     nowNanos += DisconnectState.TIMEOUT.toNanos();
     scheduler.handleResponse(true, nowNanos);
     scheduler.handleResponse(true, nowNanos);
-    scheduler.offerRequests(offeredRequests::add, nowNanos);
+    scheduler.offerRequests((request, _) -> offeredRequests.add(request), nowNanos);
 
     assertThat(offeredRequests).containsExactly(cancel);
     assertThat(failedIds).containsExactly(1L, 2L);
@@ -183,7 +183,7 @@ final class RequestSchedulerTest {
   private int runPenalizedLane(long durationNanos) {
     int offerCount = 0;
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += POLL_NANOS) {
-      scheduler.offerRequests(offeredRequests::add, nowNanos);
+      scheduler.offerRequests((request, _) -> offeredRequests.add(request), nowNanos);
       for (; !offeredRequests.isEmpty(); offerCount++) {
         LaneRequest request = offeredRequests.removeFirst();
         scheduler.handleResponse(!request.isCancel(), nowNanos);

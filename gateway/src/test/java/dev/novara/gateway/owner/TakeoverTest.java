@@ -129,6 +129,21 @@ final class TakeoverTest {
     simulation.exchange(firm, ORDER + "11=b", "150=0");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4900, 5100})
+  void anOrderThatWaitsInTheLinkIsAppliedOnlyUntilItIsStale(int waitMillis) {
+    enterFirstOrder();
+    simulation.gateways[0].isLinkStalled = true;
+    firm.send(ORDER + "11=b");
+    firm.send("35=F 11=c 41=a 54=2");
+
+    simulation.runFor(waitMillis);
+    simulation.gateways[0].isLinkStalled = false;
+
+    simulation.runUntil(() -> firm.reports.size() == 2);
+    assertThat(venue.countOrders(firm.number)).isEqualTo(waitMillis < 5000 ? 1 : 0);
+  }
+
   @Test
   void aLogonWaitsForASequencerUntilItsTimeout() {
     venue.hasSequencer = false;

@@ -275,6 +275,10 @@ public final class IngressEndpoint {
 
     int epoch;
     long lastFinalStep;
+
+    /** A lower bound of the sequencer's clock minus this one's. */
+    long clockOffsetNanos;
+
     long silentNanos;
 
     Link(Connection connection) {
@@ -306,6 +310,9 @@ public final class IngressEndpoint {
     public void onMessage(
         int type, int firm, long key, DirectBuffer buffer, int offset, int length) {
       if (type == IngressMessages.STATUS) {
+        if (length > Long.BYTES) {
+          clockOffsetNanos = getWord(buffer, offset, 1) - clock.nanoTime();
+        }
         onStatus((int) key, getWord(buffer, offset, 0));
         return;
       }
@@ -393,6 +400,19 @@ public final class IngressEndpoint {
             .beginRecords(IngressMessages.REQUESTS, firm, token, length)
             .putBytes(buffer, offset, length);
       }
+    }
+
+    @Override
+    public void sendTimedRequest(long token, DirectBuffer buffer, int offset, long deadlineNanos) {
+      if (link == null || isEnded || link.isFirstVersion) {
+        sendRequests(token, buffer, offset, 1);
+        return;
+      }
+      int length = IngressMessages.REQUEST_BYTES;
+      link.writer
+          .beginMessage(IngressMessages.TIMED_REQUEST, firm, token, length + Long.BYTES)
+          .putBytes(buffer, offset, length);
+      link.writer.putWord(deadlineNanos + link.clockOffsetNanos);
     }
 
     @Override

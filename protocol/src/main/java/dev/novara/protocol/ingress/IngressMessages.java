@@ -54,10 +54,16 @@ public final class IngressMessages {
   /** Key: the session id of a {@link #RESERVE}. */
   public static final int END_RESERVATION = 9;
 
+  /** Key: token. Body: one request record, and its deadline on the clock of {@link #STATUS}. */
+  public static final int TIMED_REQUEST = 10;
+
   /** Key: the code of the gateway's tick size. It precedes the link's binds. */
   public static final int TICK_SIZE = 15;
 
-  /** Key: the epoch that the sender serves, or 0. Body: its final step. */
+  /**
+   * Key: the epoch that the sender serves, or 0. Body: its final step, and from protocol version 2
+   * on its clock in ns.
+   */
   public static final int STATUS = 16;
 
   /** Key: session id. Body: token, fence step. */
@@ -185,7 +191,9 @@ public final class IngressMessages {
       case RELEASE, END_RESERVATION, TICK_SIZE -> bodyBytes == 0;
       case LIVE_FIRMS -> bodyBytes % Long.BYTES == 0 && bodyBytes <= FIRM_SET_WORDS * Long.BYTES;
       case RECORD -> bodyBytes > 0 && bodyBytes <= GatewayRecords.MAX_RECORD_BYTES;
-      case STATUS, RECORD_CREDIT -> bodyBytes == Long.BYTES;
+      case TIMED_REQUEST -> bodyBytes == REQUEST_BYTES + Long.BYTES;
+      case STATUS -> bodyBytes == Long.BYTES || bodyBytes == 2 * Long.BYTES;
+      case RECORD_CREDIT -> bodyBytes == Long.BYTES;
       case BOUND, UNBOUND -> bodyBytes == 2 * Long.BYTES;
       case RESPONSES -> bodyBytes > 0 && bodyBytes % RESPONSE_BYTES == 0;
       case EVENTS -> bodyBytes > 0 && bodyBytes % EVENT_BYTES == 0;

@@ -12,6 +12,12 @@ public interface IngressSession {
   void sendRequests(long token, DirectBuffer buffer, int offset, int count);
 
   /**
+   * As {@link #sendRequests}, for one request that gets BUSY unless it enters its lane by {@code
+   * deadlineNanos} of the endpoint's clock. A sequencer of protocol version 1 gets no deadline.
+   */
+  void sendTimedRequest(long token, DirectBuffer buffer, int offset, long deadlineNanos);
+
+  /**
    * Copies a gateway record to the link. The log gets a prefix of a session's records, each before
    * the steps of all requests that were sent after it. The session must come from {@link
    * IngressEndpoint#bindWriter}. The caller must keep within {@link

@@ -2,6 +2,7 @@ package dev.novara.sequencer.ingress;
 
 import dev.novara.book.VenueControls;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.TickSizeCodes;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressTiming;
@@ -27,6 +28,7 @@ final class GatewayLink {
   private @Nullable InetSocketAddress address;
   private @Nullable Connection connection;
   private boolean isOpen;
+  private boolean isFirstVersion;
   private int retryIntervals;
   private long retryNanos;
   private long openNanos;
@@ -111,6 +113,7 @@ final class GatewayLink {
   void onConnected(Connection opened, long nowNanos) {
     writer.setConnection(opened);
     isOpen = true;
+    isFirstVersion = opened.getCommonVersion() == ProtocolVersions.FIRST;
     openNanos = nowNanos;
     retryIntervals = 0;
     messageNanos = nowNanos;
@@ -139,7 +142,12 @@ final class GatewayLink {
       sentEpoch = epoch;
       sentFinalStep = finalStep;
       statusNanos = nowNanos;
-      writer.beginMessage(IngressMessages.STATUS, 0, epoch, Long.BYTES).putWord(finalStep);
+      writer
+          .beginMessage(IngressMessages.STATUS, 0, epoch, (isFirstVersion ? 1 : 2) * Long.BYTES)
+          .putWord(finalStep);
+      if (!isFirstVersion) {
+        writer.putWord(nowNanos);
+      }
     }
   }
 

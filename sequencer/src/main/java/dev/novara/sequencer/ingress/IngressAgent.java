@@ -287,7 +287,8 @@ public final class IngressAgent implements Agent {
         int type, int firm, long key, DirectBuffer buffer, int offset, int length) {
       GatewayLink link = requireNonNull(frameLink);
       switch (type) {
-        case IngressMessages.REQUESTS -> onRequests(link, firm, key, buffer, offset, length);
+        case IngressMessages.REQUESTS -> queueRequests(link, firm, key, buffer, offset, length);
+        case IngressMessages.TIMED_REQUEST -> onTimedRequest(link, firm, key, buffer, offset);
         case IngressMessages.RECORD -> onRecord(link, firm, key, buffer, offset, length);
         case IngressMessages.BIND, IngressMessages.BIND_WRITER ->
             binder.onBind(
@@ -341,18 +342,30 @@ public final class IngressAgent implements Agent {
       }
     }
 
-    private void onRequests(
+    private void onTimedRequest(
+        GatewayLink link, int firm, long token, DirectBuffer buffer, int offset) {
+      int length = IngressMessages.REQUEST_BYTES;
+      RequestQueue queue = queueRequests(link, firm, token, buffer, offset, length);
+      if (queue != null) {
+        queue.limitLastDeadline(getWord(buffer, offset + length, 0));
+      }
+    }
+
+    /** Returns the queue that has taken the requests, or null. */
+    private @Nullable RequestQueue queueRequests(
         GatewayLink link, int firm, long token, DirectBuffer buffer, int offset, int length) {
       FirmSession session = binder.findBoundSession(firm);
       if (session == null || !isCurrentToken(session, link, token)) {
-        return;
+        return null;
       }
-      if (session.queue.tryAdd(buffer, offset, length, frameNanos, timing.getDefaultSlackNanos())) {
-        counters.requests.getAndAddRelease(length / IngressMessages.REQUEST_BYTES);
-        scheduler.schedule(session);
-      } else {
+      if (!session.queue.tryAdd(
+          buffer, offset, length, frameNanos, timing.getDefaultSlackNanos())) {
         session.unbind(UnbindCause.TOO_MANY_REQUESTS);
+        return null;
       }
+      counters.requests.getAndAddRelease(length / IngressMessages.REQUEST_BYTES);
+      scheduler.schedule(session);
+      return session.queue;
     }
 
     private void onRecord(

@@ -58,6 +58,13 @@ final class RequestQueue {
     return true;
   }
 
+  /** Makes the newest request expire at {@code deadlineNanos}, unless it does so earlier. */
+  void limitLastDeadline(long deadlineNanos) {
+    if (!isExpired(count - 1, deadlineNanos)) {
+      entries.putLong(getOffset(count - 1) + REQUEST_BYTES, deadlineNanos);
+    }
+  }
+
   boolean isExpired(int index, long nowNanos) {
     return nowNanos - entries.getLong(getOffset(index) + REQUEST_BYTES) > 0;
   }
