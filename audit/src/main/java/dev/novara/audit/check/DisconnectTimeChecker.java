@@ -34,8 +34,14 @@ final class DisconnectTimeChecker {
     /** For how long this epoch has applied requests while the firm's client could not run. */
     long silentNanos;
 
-    /** No earlier decision can be waiting: one ends with its registration and with its epoch. */
+    /**
+     * No earlier decision can be waiting. One ends with its registration, and outlives its epoch
+     * only in a local lane of its host.
+     */
     long startNanos;
+
+    /** The {@link #startNanos} at the end of each host's last epoch. */
+    final Map<Integer, Long> startNanosByHost = new HashMap<>();
 
     Registration(long timeoutNanos, long startNanos) {
       this.timeoutNanos = timeoutNanos;
@@ -82,11 +88,7 @@ final class DisconnectTimeChecker {
   /** Takes each step of the log, with the recorded result that it has, if any. */
   void checkStep(LogStep step, @Nullable Result result) {
     if (step.epoch() != epoch) {
-      epoch = step.epoch();
-      for (Registration registration : registrationsByFirm.values()) {
-        registration.silentNanos = 0;
-        registration.startNanos = Long.MAX_VALUE;
-      }
+      startEpoch(step.epoch());
     }
     int firm = step.request().firm();
     if (step.request().type() == OrderType.CONTROL) {
@@ -116,6 +118,21 @@ final class DisconnectTimeChecker {
       }
       advanceTime(step, result.offer().timeNanos());
     }
+  }
+
+  private void startEpoch(int nextEpoch) {
+    registrationsByFirm.forEach(
+        (firm, registration) -> {
+          if (!venue.isNetworkFirm(firm)) {
+            registration.startNanosByHost.put(
+                hostByEpoch.applyAsInt(epoch), registration.startNanos);
+          }
+          registration.silentNanos = 0;
+          registration.startNanos =
+              registration.startNanosByHost.getOrDefault(
+                  hostByEpoch.applyAsInt(nextEpoch), Long.MAX_VALUE);
+        });
+    epoch = nextEpoch;
   }
 
   /** Only the polls on the sequencer's own host are certain to have reached it. */

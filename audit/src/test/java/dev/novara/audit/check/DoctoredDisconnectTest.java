@@ -27,8 +27,10 @@ class DoctoredDisconnectTest extends CorrectHistory {
       new Request(FIRM, OrderType.DISCONNECT_CANCEL, 0, 0, 0, 0, 0);
 
   private final List<Entry> polls = new ArrayList<>();
+  private int firstEpochHost;
   private final DisconnectTimeChecker timeChecker =
-      new DisconnectTimeChecker(VENUE, _ -> polls, _ -> 0, history, findings);
+      new DisconnectTimeChecker(
+          VENUE, _ -> polls, epoch -> epoch == 1 ? firstEpochHost : 0, history, findings);
   private final FixRecord session =
       new FixRecord(FIRM, new ArrayList<>(), new ArrayList<>(), List.of());
 
@@ -106,9 +108,25 @@ class DoctoredDisconnectTest extends CorrectHistory {
     assertThat(findings.getBrokenPromises()).containsExactly(Promise.DISCONNECT);
   }
 
+  /** The firm is silent from 2,700 ms, and the next epoch on the same host serves from 5,500 ms. */
+  @ParameterizedTest
+  @CsvSource({"3500, 5600, false", "3500, 6700, true", "3100, 5600, true"})
+  void acceptsACancelThatAnEarlierSequencerOfTheHostHasDecided(
+      int gapEndMillis, int cancelMillis, boolean isEarly) {
+    addPollsWithGap(2_700, gapEndMillis);
+    timeChecker.checkStep(createRegistration(FIRM), null);
+    applyRequests(0, 2_500);
+    applyRequests(2, 5_500, cancelMillis);
+    timeChecker.checkStep(new LogStep(1, 2, CANCEL, RESTS), null);
+    applyRequests(2, cancelMillis, cancelMillis + 100);
+
+    assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isEarly);
+  }
+
   /** The firm polls on the new sequencer's host from 2,600 ms. It was never silent. */
   @Test
   void rejectsACancelOfAFirmThatMovedDuringAFailover() {
+    firstEpochHost = 1;
     addPollsWithGap(-1, 2_600);
     timeChecker.checkStep(createRegistration(FIRM), null);
     applyRequests(0, 2_500);
