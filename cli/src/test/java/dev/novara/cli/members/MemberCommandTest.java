@@ -13,12 +13,15 @@ import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.ChildProcess;
+import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.FreePorts;
 import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.cluster.launch.ServerCommands;
 import dev.novara.consensus.messages.SequencerReport;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.MemberEditor;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
@@ -53,7 +56,7 @@ class MemberCommandTest {
   void startCluster() throws IOException {
     cluster =
         LocalCluster.start(
-            ClusterLoad.createClusterOptions().setServerCommands(this::createCommand));
+            new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping()).setServerCommands(this::createCommand));
     load = new ClusterLoad(cluster);
     operatorFile = createHost(cluster.getConfigFile());
   }
@@ -109,7 +112,6 @@ class MemberCommandTest {
           getKeyDirectory(operatorFile).resolve(fileName),
           getKeyDirectory(configFiles.get(member)).resolve(fileName),
           REPLACE_EXISTING);
-      waitUntilHealthy();
     }
     runCommand("member", "rotate-key", "operator").assertSuccess();
     runCommand("handover", "--to", leader.getName()).assertSuccess();
@@ -219,9 +221,8 @@ class MemberCommandTest {
             cluster.getDirectory().resolve(member.getName() + ".log"));
   }
 
-  /** Leaves a quorum that needs {@link #REPLICA}, once every process has reconnected to it. */
+  /** Leaves a quorum that needs {@link #REPLICA}. */
   private void killOtherReplicas() {
-    waitUntilHealthy();
     cluster.kill(new Member(Role.REPLICA, 0));
     cluster.kill(new Member(Role.REPLICA, 1));
   }
