@@ -212,4 +212,4 @@ Not run on this commit: the five largest Spin searches, the audit's damaged lane
 
 Models that had written none of these changes read them. Two gaps in the checks of a resume are [closed](bugs/audit-rejects-revocation-of-undelivered-event.md). These remain:
 
-- The tests that change members have an election timeout of 10 s instead of 1 s, so they no longer notice a stall of 1-10 s. `MemberCommandTest` waits for a healthy cluster before each kill, and so no longer kills during a reconnection.
+- `HandoverCommandTest` and `RollingUpgradeTest` have an election timeout of 10 s instead of 1 s, so they no longer notice a stall of 1-10 s. `MemberCommandTest` has 1 s again, and kills replicas without a wait for health.
