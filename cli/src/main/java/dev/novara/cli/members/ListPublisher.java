@@ -33,6 +33,9 @@ final class ListPublisher {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
+  /** The query that delivers a list can take the whole timeout, and a confirmation needs two. */
+  private static final int MIN_QUERY_COUNT = 3;
+
   /**
    * The state after a publication. It omits the member that is being changed.
    *
@@ -91,7 +94,7 @@ final class ListPublisher {
   Result publishList() {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     var confirmations = new ListConfirmations(target);
-    for (boolean isRepeated = false; ; isRepeated = true) {
+    for (int queryCount = 1; ; queryCount++) {
       Map<Principal, MemberList> lists = callServers(editor::exchangeLists);
       editor.mergeLists(lists.values());
       MemberList list = editor.getOfferedList();
@@ -109,11 +112,12 @@ final class ListPublisher {
       if (confirmations.hasQuorum()) {
         editor.onListConfirmed();
         result.outdatedServers.addAll(listOutdatedSequencers(list));
-      } else if (isRepeated || lists.isEmpty()) {
+      } else if (queryCount > 1 || lists.isEmpty()) {
         silentServers.clear();
       }
       boolean isComplete = result.outdatedServers.isEmpty();
-      if ((confirmations.hasQuorum() && isComplete) || System.nanoTime() - deadlineNanos > 0) {
+      boolean isExpired = queryCount >= MIN_QUERY_COUNT && System.nanoTime() - deadlineNanos > 0;
+      if ((confirmations.hasQuorum() && isComplete) || isExpired) {
         checkQuorum(
             confirmations.getReplicaCount(),
             "have stored the member list" + (isComplete ? "" : " (" + ADOPTION_ADVICE + ")"));

@@ -56,7 +56,8 @@ class MemberCommandTest {
   void startCluster() throws IOException {
     cluster =
         LocalCluster.start(
-            new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping()).setServerCommands(this::createCommand));
+            new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping())
+                .setServerCommands(this::createCommand));
     load = new ClusterLoad(cluster);
     operatorFile = createHost(cluster.getConfigFile());
   }
