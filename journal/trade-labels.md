@@ -28,3 +28,6 @@ Only the last was built.
 ## Cost
 
 A firm that has had a FIX session, and trades over the binary protocol, makes the command read back to that session's bind.
+
+The first version did so for every firm that shares a lane with a FIX firm, because the book stored only each lane's first record. Each part of a parallel range would then have read back to the morning, and an old binary order would have been an error once its archive was gone.
+In protocol version 2, the book stores each firm's first such fence. A lane that already had records in version 1 keeps the coarser answer.

@@ -12,6 +12,7 @@ import static dev.novara.book.VenueControls.SUSPENDED;
 import static dev.novara.book.VenueControls.VENUE;
 import static dev.novara.book.VenueControls.isValidLimit;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.TickSizeCodes;
@@ -98,7 +99,7 @@ final class ControlsSnapshot {
     }
     if (index >= VenueControls.REGISTRATION_STEPS) {
       return controls.getProtocolVersion() > ProtocolVersions.FIRST
-          && controls.hasFirm(index - VenueControls.REGISTRATION_STEPS)
+          && controls.hasFirm((index - VenueControls.REGISTRATION_STEPS) % Limits.MAX_FIRMS)
           && value > 0;
     }
     if (index >= VenueControls.FIRST_RECORD_STEPS) {
@@ -116,6 +117,9 @@ final class ControlsSnapshot {
     if (index == VenueControls.PROTOCOL_VERSION) {
       VenueControls.checkIsSupported(Math.clamp(value, 0, Integer.MAX_VALUE));
       return value > ProtocolVersions.FIRST;
+    }
+    if (index == VenueControls.SECOND_VERSION_STEP) {
+      return value > 0;
     }
     if (index == VenueControls.TICK_SIZE) {
       return TickSizeCodes.isValidCode(value);

@@ -37,6 +37,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * 36944 + lane     the encoded LaneOwner
  * 37008 + lane     the first fence of a session that may write gateway records
  * 37072 + firm     the step that last registered it, from protocol version 2 on
+ * 41168 + firm     its first fence that may write gateway records, from protocol version 2 on
+ * 32780            the step that started protocol version 2
  * 32781            code of the tick size
  * 32782            protocol version, unless it is the first
  * </pre>
@@ -52,6 +54,7 @@ public final class VenueControls {
   static final int KEY_STEP = 7;
   static final int VENUE = Limits.MAX_FIRMS * FIRM_WORDS;
   static final int HALTED = VENUE;
+  static final int SECOND_VERSION_STEP = VENUE + 12;
   static final int TICK_SIZE = VENUE + 13;
   static final int PROTOCOL_VERSION = VENUE + 14;
   static final int BAND_INTERVAL = VENUE + 15;
@@ -67,13 +70,14 @@ public final class VenueControls {
   /** These change no result either. Snapshots store them from protocol version 2 on. */
   static final int REGISTRATION_STEPS = FIRST_RECORD_STEPS + Limits.MAX_LANES;
 
-  static final int STORED_WORDS = REGISTRATION_STEPS + Limits.MAX_FIRMS;
+  static final int FIRM_RECORD_STEPS = REGISTRATION_STEPS + Limits.MAX_FIRMS;
+  static final int STORED_WORDS = FIRM_RECORD_STEPS + Limits.MAX_FIRMS;
 
   // These two follow from the stored words.
   private static final int ADDED_FIRM_COUNT = STORED_WORDS;
   private static final int LAST_KEY_STEP = STORED_WORDS + 1;
 
-  private static final int MAX_CHANGES_PER_CONTROL = 3;
+  private static final int MAX_CHANGES_PER_CONTROL = 4;
 
   private final VenueSettings settings;
   private final AtomicLongArray words = new AtomicLongArray(LAST_KEY_STEP + 1);
@@ -232,6 +236,15 @@ public final class VenueControls {
    */
   public long getFirstRecordStep(int lane) {
     return words.get(FIRST_RECORD_STEPS + lane);
+  }
+
+  /** As {@link #getFirstRecordStep} for one firm. Version 1 recorded it only for each lane. */
+  public long getFirstRecordStepOfFirm(int firm) {
+    long laneStep = hasFirm(firm) ? getFirstRecordStep(getLane(firm)) : 0;
+    long versionStep = words.get(SECOND_VERSION_STEP);
+    return versionStep == 0 || laneStep < versionStep
+        ? laneStep
+        : words.get(FIRM_RECORD_STEPS + firm);
   }
 
   /** Returns the last step that revoked any key, or 0. */
@@ -420,7 +433,7 @@ public final class VenueControls {
       case SET_CANCEL_ON_DISCONNECT -> setDisconnectTimeout(firm, value, operand, step);
       case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, Math.max(step, value));
       case GRANT_LANE, END_LANE_GRANT -> changeLaneOwner(kind, operand, value);
-      case START_VERSION -> startVersion(operand, value);
+      case START_VERSION -> startVersion(operand, value, step);
       case SET_TICK_SIZE -> setTickSize(step, value);
       case REVOKE_LANE_KEY ->
           operand < 0 || operand >= settings.laneCount()
@@ -454,11 +467,14 @@ public final class VenueControls {
   }
 
   /** Accepts a version that has started, so that a command can be repeated. */
-  private int startVersion(int version, long marker) {
+  private int startVersion(int version, long marker, long step) {
     if (marker != ControlStep.VERSION_MARKER) {
       return ResultCode.INVALID_QUANTITY;
     }
     checkIsSupported(version);
+    if (version > ProtocolVersions.FIRST && words.get(SECOND_VERSION_STEP) == 0) {
+      setWord(SECOND_VERSION_STEP, step);
+    }
     return version > getProtocolVersion()
         ? setWord(PROTOCOL_VERSION, version)
         : ResultCode.ACCEPTED;
@@ -495,6 +511,9 @@ public final class VenueControls {
     boolean writesRecords = isKept || operand == ControlStep.WRITES_RECORDS;
     if (writesRecords && getFirstRecordStep(getLane(firm)) == 0) {
       setWord(FIRST_RECORD_STEPS + getLane(firm), step);
+    }
+    if (writesRecords && words.get(FIRM_RECORD_STEPS + firm) == 0) {
+      setWord(FIRM_RECORD_STEPS + firm, step);
     }
     if (timeoutNanos > 0 && !isKept) {
       setWord(REGISTRATION_STEPS + firm, step);

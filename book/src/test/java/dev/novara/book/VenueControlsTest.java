@@ -16,8 +16,13 @@ import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VenueControlsTest {
   private static final int CAPACITY = 160;
@@ -63,6 +68,26 @@ class VenueControlsTest {
                     Step.createControl(
                         ControlKind.START_VERSION, 0, version + 1, ControlStep.VERSION_MARKER)))
         .hasMessageContaining("install the newer release");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firmWithoutRecordsIsKnownUnlessItsLaneHadRecordsInVersion1(boolean isUpgraded)
+      throws IOException {
+    Step versionStart =
+        Step.createControl(ControlKind.START_VERSION, 0, 2, ControlStep.VERSION_MARKER);
+    Step fence =
+        Step.createControl(ControlKind.SET_CANCEL_ON_DISCONNECT, 0, ControlStep.WRITES_RECORDS, 0);
+    driver.applyStep(isUpgraded ? fence : versionStart);
+    driver.applyStep(isUpgraded ? versionStart : fence);
+    var snapshot = new ByteArrayOutputStream();
+    book.writeSnapshot(snapshot);
+    book.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+
+    int otherFirm = book.getSettings().laneCount();
+    assertThat(book.getControls().getFirstRecordStepOfFirm(0)).isEqualTo(isUpgraded ? 1 : 2);
+    assertThat(book.getControls().getFirstRecordStepOfFirm(otherFirm))
+        .isEqualTo(isUpgraded ? 1 : 0);
   }
 
   @Test

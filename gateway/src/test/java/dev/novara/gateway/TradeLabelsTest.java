@@ -63,6 +63,8 @@ final class TradeLabelsTest {
     try (var venue = new GatewayCluster();
         var maker = venue.createClient(1).logOn(" 141=Y")) {
       maker.exchange("35=D 11=old 1=first 54=2 44=101 38=1", "150=0");
+      // Firm 4 has the same lane, and no FIX session.
+      venue.runCommand("order", "--firm", 4, "--side", "buy", "--price", 90, "--quantity", 1);
       venue.runCommand("halt");
       venue.pruneWithoutArchive();
       maker.exchange("35=D 11=new 1=second 54=2 44=100 38=1", "150=0");
@@ -70,6 +72,9 @@ final class TradeLabelsTest {
       long newStep = buyOne(venue, maker);
       assertThat(venue.runCommand("trades", "--from", newStep)).endsWith(",second,new\n");
       assertThat(readFiles(venue, newStep).assertSuccess()).endsWith(",second,new\n");
+
+      venue.runCommand("order", "--firm", 0, "--side", "sell", "--price", 90, "--quantity", 1);
+      assertThat(venue.runCommand("trades", "--from", newStep + 1)).endsWith(",,,,\n");
 
       long oldStep = buyOne(venue, maker);
       Path file = venue.cluster.getConfigFile();

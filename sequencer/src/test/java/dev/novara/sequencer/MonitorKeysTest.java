@@ -18,7 +18,10 @@ final class MonitorKeysTest {
     assertThat(listMonitorIndexes(keyDirectory)).containsExactly(0, 1);
 
     try (var editor = MemberEditor.open(keyDirectory, () -> 1_000_000)) {
+      editor.startRound(List.of());
       editor.removeMember(Principal.ofSequencer(0));
+      editor.mergeLists(List.of(editor.getOfferedList()));
+      editor.onListConfirmed();
     }
 
     assertThat(listMonitorIndexes(keyDirectory)).containsExactly(1);

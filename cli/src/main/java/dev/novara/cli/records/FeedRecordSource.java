@@ -7,33 +7,32 @@ import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedStep;
-import java.util.HashMap;
-import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Reads steps and gateway records from the running replicas, with the operator's key. */
 final class FeedRecordSource implements LabelFinder.Source {
   private static final long WAIT_NANOS = 100_000_000;
 
   private final FeedAccess access;
+  private final FeedQueries queries;
   private final long minStep;
-  private final Map<Integer, Long> firstStepsByLane = new HashMap<>();
+  private final Long2LongHashMap firstStepsByFirm = new Long2LongHashMap(-1);
 
   /** {@code minStep} is final, and no trade is after it. */
-  FeedRecordSource(FeedAccess access, long minStep) {
+  FeedRecordSource(FeedAccess access, FeedQueries queries, long minStep) {
+    this.queries = queries;
     this.access = access;
     this.minStep = minStep;
   }
 
   @Override
   public long findFirstRecordStep(int firm) {
-    return firstStepsByLane.computeIfAbsent(
-        access.config().venue().getLane(firm),
-        lane -> {
-          try (FeedQueries queries = access.openQueries()) {
-            return queries.getFirstRecordStep(1L << lane, minStep);
-          }
-        });
+    if (!firstStepsByFirm.containsKey(firm)) {
+      int lane = access.config().venue().getLane(firm);
+      firstStepsByFirm.put(firm, queries.getFirstRecordStepOfFirm(firm, lane, minStep));
+    }
+    return firstStepsByFirm.get(firm);
   }
 
   @Override

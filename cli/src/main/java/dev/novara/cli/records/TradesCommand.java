@@ -80,16 +80,19 @@ public final class TradesCommand implements Callable<Integer> {
     if (firm != null && !self.coversFirm(firm, access.config().venue())) {
       throw new NovaraException("the key of " + self + " does not cover firm " + firm);
     }
-    long finalStep;
     try (FeedQueries queries = access.openQueries()) {
-      finalStep = queries.getFinalStep(range.getMaxStep());
+      printFromFeed(access, queries);
     }
+  }
+
+  private void printFromFeed(FeedAccess access, FeedQueries queries) {
+    long finalStep = queries.getFinalStep(range.getMaxStep());
     var printer =
         new TradePrinter(range.getFirstStep(), range.getLastStep(finalStep, "final step"));
     FeedFilter filter = firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE;
-    if (self.equals(Principal.OPERATOR)) {
+    if (access.credentials().getSelf().equals(Principal.OPERATOR)) {
       filter = FeedFilter.GATEWAY;
-      printer.findLabelsIn(new FeedRecordSource(access, printer.lastStep));
+      printer.findLabelsIn(new FeedRecordSource(access, queries, printer.lastStep));
     }
     printer.printSubscription(
         access,

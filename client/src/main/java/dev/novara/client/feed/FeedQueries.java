@@ -191,8 +191,17 @@ public final class FeedQueries implements AutoCloseable {
    * have none through {@code minStep}. It needs the key of a gateway or of the operator.
    */
   public long getFirstRecordStep(long laneMask, long minStep) {
+    return queryFirstRecordStep(0, laneMask, minStep);
+  }
+
+  /** As {@link #getFirstRecordStep} for one firm. It can be that of the firm's {@code lane}. */
+  public long getFirstRecordStepOfFirm(int firm, int lane, long minStep) {
+    return queryFirstRecordStep(firm + 1, 1L << lane, minStep);
+  }
+
+  private long queryFirstRecordStep(int option, long laneMask, long minStep) {
     return queryAny(
-        new FeedRequest(FeedRequest.FIRST_RECORD_STEP, 0, 0, minStep, laneMask),
+        new FeedRequest(FeedRequest.FIRST_RECORD_STEP, option, 0, minStep, laneMask),
         bytes -> FeedMessages.decodeFully("first record step", bytes, ByteBuffer::getLong));
   }
 

@@ -53,7 +53,7 @@ class HandshakeTest {
     byte[] hello = takeOutput(client);
     assertThat(HexFormat.of().formatHex(hello, 0, 32))
         .isEqualTo("4e56524103000000" + "0100010000000200" + "07" + "00".repeat(15));
-    assertThat(HexFormat.of().formatHex(hello, 72, 88)).isEqualTo("01000100" + "00".repeat(12));
+    assertThat(HexFormat.of().formatHex(hello, 72, 88)).isEqualTo("01000200" + "00".repeat(12));
     deliverBytes(server, hello);
     byte[] challenge = takeOutput(server);
     deliverBytes(client, challenge);
@@ -140,7 +140,7 @@ class HandshakeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 1", "1, 9, 1", "8, 9, 0"})
+  @CsvSource({"1, 1, 1", "1, 9, 2", "8, 9, 0"})
   void peersAgreeOnTheirHighestCommonVersion(byte min, byte max, int expectedVersion)
       throws ProtocolException {
     byte[] hello = takeOutput(client);
@@ -155,7 +155,7 @@ class HandshakeTest {
     if (expectedVersion == 0) {
       assertThatThrownBy(server::checkCommonVersion)
           .hasMessage(
-              "sequencer1 supports protocol versions 8 to 9, but this release supports version 1");
+              "sequencer1 supports protocol versions 8 to 9, but this release supports versions 1 to 2");
     }
   }
 

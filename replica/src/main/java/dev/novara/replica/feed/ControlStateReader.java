@@ -68,14 +68,17 @@ final class ControlStateReader {
     return values;
   }
 
-  static byte[] encodeFirstRecordStep(OrderBook book, long laneMask) {
+  /** {@code firm} is -1 for all firms of the lanes. */
+  static byte[] encodeFirstRecordStep(OrderBook book, long laneMask, int firm) {
     long firstStep =
-        IntStream.range(0, Limits.MAX_LANES)
-            .filter(lane -> (laneMask >>> lane & 1) != 0)
-            .mapToLong(book.getControls()::getFirstRecordStep)
-            .filter(step -> step > 0)
-            .min()
-            .orElse(0);
+        firm >= 0
+            ? book.getControls().getFirstRecordStepOfFirm(firm)
+            : IntStream.range(0, Limits.MAX_LANES)
+                .filter(lane -> (laneMask >>> lane & 1) != 0)
+                .mapToLong(book.getControls()::getFirstRecordStep)
+                .filter(step -> step > 0)
+                .min()
+                .orElse(0);
     return ByteBuffer.allocate(Long.BYTES).order(LITTLE_ENDIAN).putLong(firstStep).array();
   }
 }

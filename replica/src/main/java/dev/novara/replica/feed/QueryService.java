@@ -195,7 +195,7 @@ final class QueryService implements Agent, AutoCloseable {
                 finalStep,
                 () ->
                     ControlStateReader.encodeFirstRecordStep(
-                        applier.getBook(), request.argument()));
+                        applier.getBook(), request.argument(), option - 1));
         yield applier.getQueries().submitQuery(query);
       }
       case FeedRequest.CONTROLS -> {
@@ -427,7 +427,7 @@ final class QueryService implements Agent, AutoCloseable {
       // The replica needs nothing in its archive, so a failure there ends only the query.
     }
     throw new RequestRefusedException(
-        directory.getSkippedBlockIndex() > 0 ? FeedError.NOT_SYNCED : FeedError.PRUNED);
+        directory.getBackfillBlockIndex() > 0 ? FeedError.NOT_SYNCED : FeedError.PRUNED);
   }
 
   private int copySegments(long step) {

@@ -3,7 +3,6 @@ package dev.novara.replica.feed;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.book.OrderBook;
-import dev.novara.book.VenueControls;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
@@ -107,8 +106,7 @@ public final class StoredFeed implements AutoCloseable {
 
   /** Returns a step that precedes the firm's gateway records among the steps read so far, or 0. */
   public long getFirstRecordStep(int firm) {
-    VenueControls controls = book.getControls();
-    return controls.hasFirm(firm) ? controls.getFirstRecordStep(controls.getLane(firm)) : 0;
+    return book.getControls().getFirstRecordStepOfFirm(firm);
   }
 
   @Override
