@@ -207,12 +207,10 @@ final class ResumeCallbackTest extends ClientStartFixture {
     pollClient();
     venue.reboot(1);
     loseState();
-    LaneClientOptions options = createOptions().setFeed(createFeed());
+    LaneClientOptions options = createOptions().setFeed(createFeed()).setResumePoint(point);
     if (isOldCopy) {
       state.copyFrom(MemorySegment.ofArray(flushedBytes));
       state.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, 1);
-    } else {
-      options.setResumePoint(point);
     }
     for (int count = 0; count < 2; count++) {
       client = venue.openClient(0, 0, state, _ -> {}, options);

@@ -73,7 +73,6 @@ class PlantedBugTest {
     "BOUND_BEFORE_FENCE_IS_FINAL, FINAL_CHANGED, false",
     "EARLY_CANCEL_ON_DISCONNECT, DISCONNECT: the orders of a remote firm, false",
     "REQUEST_BEFORE_ITS_RECORD, DIVERGENCE: gateway record of step, true",
-    "RECORDS_OF_AN_OLD_EPOCH, DIVERGENCE: gateway record .* is out of order, true",
     "NO_STEP_FOR_RECORDS, NO_PROGRESS, true"
   })
   @SuppressWarnings("unchecked")
@@ -81,6 +80,19 @@ class PlantedBugTest {
     PlantedBugLoader.enableBug(bug);
     var search = (BiPredicate<String, Boolean>) createInLoader(NetworkSeedSearch.class.getName());
     assertThat(search.test(pattern, hasRecords)).isTrue();
+  }
+
+  /** Whether 400 random seeds find it changes with each added access to shared memory. */
+  @Test
+  void recordScenarioFindsTheRecordsOfAnOldEpoch() throws Exception {
+    PlantedBugLoader.enableBug(PlantedBug.RECORDS_OF_AN_OLD_EPOCH);
+    Object test = createInLoader(GatewayRecordScenarioTest.class.getName());
+    var method =
+        test.getClass().getDeclaredMethod("sequencerThatLeadsAgainLogsNoRecordOfItsEarlierEpoch");
+    method.setAccessible(true);
+    assertThatThrownBy(() -> method.invoke(test))
+        .cause()
+        .hasMessageMatching("(?s)DIVERGENCE: gateway record .* is out of order.*");
   }
 
   /** Random seeds find these rarely. */

@@ -478,9 +478,6 @@ public final class ClientState implements SavedRequests {
   public void replayAfterBoot(ControlBlock control, boolean hasFeed) {
     boolean isUnchecked = getWord(BOOT_ID_OFFSET) == UNCHECKED_BOOT_ID;
     boolean isCheckDue = eventStep != 0 && (isUnchecked || generation != control.getGeneration());
-    if (isCheckDue && isPossiblyOld && getUntrackedStep() == 0) {
-      storeUntrackedStep(getResumePoint().getStep());
-    }
     if (isCheckDue && hasFeed && replayStep == 0) {
       replayStep = 1;
       commit();
@@ -492,7 +489,6 @@ public final class ClientState implements SavedRequests {
   /** Ends the check after a boot for a client without a feed, whose listener has had the gap. */
   public void skipBootCheck(long bootId) {
     if (getWord(BOOT_ID_OFFSET) == UNCHECKED_BOOT_ID) {
-      storeUntrackedStep(0);
       storeBootId(bootId);
     }
   }
