@@ -16,3 +16,6 @@ An owner now ends such a registration only for an accepted Logon, or after the c
 One case remained: even a refused Logon bound the firm, and a bind counted as a poll, so an engine that kept retrying postponed a stopped client's cancel. A refused Logon with 7001=Y also logged the
 timeout of 3 s for a moment, which stayed if the gateway was lost then. The first bind now [leaves the timeout running](../bind-modes.md), and the gateway checks the numbers, the fields and the SendingTime before it asks for a
 registration. `refusedLogonsDoNotPostponeAnotherProgramsCancel` and `aRefusedLogonChangesAnotherProgramsTimeoutAtNoTime` failed first.
+
+An independent model tester then found that a Logon which the tick size refuses still asked for its registration. It now asks only once no conflict is left
+(`logonsThatTheTickSizeRefusesDoNotPostponeAnotherProgramsCancel`, which failed first).

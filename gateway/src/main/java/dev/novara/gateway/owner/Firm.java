@@ -53,6 +53,7 @@ public final class Firm implements SessionListener {
   private final Venue venue;
   private @Nullable Logon waitingLogon;
   private boolean areEarlierResultsReported;
+  private boolean isRegistrationRequested;
   private boolean hasProvisionalResults;
   private boolean hasVenueStatus;
   private boolean reportsForeignOrders = true;
@@ -201,15 +202,16 @@ public final class Firm implements SessionListener {
   public void prepareLogon(Logon logon) {
     waitingLogon = logon;
     areEarlierResultsReported = false;
-    disconnectState.setRequested(logon.cancelsOnDisconnect());
+    isRegistrationRequested = false;
+    tryRequestRegistration();
     venue.runAfterResults(() -> areEarlierResultsReported |= logon.equals(waitingLogon));
   }
 
   @Override
   public boolean isLogonReady() {
-    return areEarlierResultsReported
-        && !disconnectState.isLogonUnconfirmed()
-        && findTickSizeConflict() == null;
+    return tryRequestRegistration()
+        && areEarlierResultsReported
+        && !disconnectState.isLogonUnconfirmed();
   }
 
   @Override
@@ -294,6 +296,18 @@ public final class Firm implements SessionListener {
     if (disconnectState.endSession()) {
       commands.executeCommand(Command.DISCONNECT_CANCEL);
     }
+  }
+
+  /** Returns false while the tick size would refuse the Logon, which then changes nothing. */
+  private boolean tryRequestRegistration() {
+    if (waitingLogon == null || findTickSizeConflict() != null) {
+      return false;
+    }
+    if (!isRegistrationRequested) {
+      isRegistrationRequested = true;
+      disconnectState.setRequested(waitingLogon.cancelsOnDisconnect());
+    }
+    return true;
   }
 
   private @Nullable String findTickSizeConflict() {

@@ -11,6 +11,7 @@ import dev.novara.gateway.orders.DisconnectState;
 import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -348,6 +349,23 @@ final class CancelOnDisconnectTest {
       assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(HOUR_NANOS);
     }
     simulation.expectReports(firm, "35=5");
+  }
+
+  @Test
+  void logonsThatTheTickSizeRefusesDoNotPostponeAnotherProgramsCancel() {
+    simulation.logOn(firm, 0, "");
+    simulation.exchange(firm, ORDER + "11=a", "150=0");
+    venue.tickSize = new BigDecimal("0.5");
+    simulation.restartGateway(0);
+    takeOverFirm(Duration.ofSeconds(2).toNanos());
+
+    for (int count = 0; count < 3; count++) {
+      firm.connect(simulation.gateways[0], " 141=Y 7001=Y");
+      simulation.runFor(700);
+      assertThat(firm.isConnected()).isFalse();
+    }
+
+    assertThat(venue.countOrders(firm.number)).as("resting orders").isZero();
   }
 
   @Test
