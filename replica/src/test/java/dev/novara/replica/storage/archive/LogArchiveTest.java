@@ -427,6 +427,22 @@ final class LogArchiveTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a start verifies only the newest snapshot, and the oldest is never replaced",
+      failure = "defects.*\\.snapshot")
+  void startRepairsTheOldestSnapshotOfAPrunedLog() throws Exception {
+    appendFinalDay(directory, chain);
+    String oldestName =
+        SnapshotStore.formatName(directory.getSnapshots().listSnapshots().getLast());
+    directory.close();
+    disk.flipBit(oldestName, 8 * 150);
+
+    BlockChain.openDirectory(disk).close();
+
+    assertThat(DirectoryInspection.inspect(disk).defects()).as("defects").isEmpty();
+  }
+
+  @Test
   void backupThatWasInterruptedBeforeItsMetadataIsIncomplete() {
     SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
     files.put(FileNames.INCOMPLETE, new byte[0]);
