@@ -275,7 +275,8 @@ final class StatusEvaluator {
     } else if (process.getCounter(RelayedObservations.BACKFILLING) != 0) {
       state = "backfilling";
       problems.add(
-          name + " votes, but is still fetching the older blocks: replace no other disk yet");
+          name
+              + " votes, but is still fetching the older blocks: erase no other disk yet, and start each replica that is down, on an empty disk if its own is lost");
     } else if (isAvailable && !status.hasSequencer()) {
       problems.add(name + " receives no heartbeat from the active sequencer");
     } else if (process.state() == ProcessState.LAGGING) {

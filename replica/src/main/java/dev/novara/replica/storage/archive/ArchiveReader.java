@@ -218,11 +218,25 @@ public final class ArchiveReader implements AutoCloseable {
           && file.number() == successor.previousSequence()
           && (file.readSegmentHead() == null
               || (!predecessors.isEmpty()
-                  && predecessors.getFirst().file.name().equals(file.name())))) {
+                  && predecessors.getFirst().file.name().equals(file.name())
+                  && !wasArchivedEmpty(predecessors.getFirst())))) {
         return new Gap(successorIndex, lastStep, file);
       }
     }
     return new Gap(successorIndex, lastStep, null);
+  }
+
+  /**
+   * Such a file ends a log that a peer's snapshot replaced, and a peer's file can have its link.
+   */
+  private boolean wasArchivedEmpty(Candidate candidate) {
+    try {
+      return candidate.file.digest() != null
+          && openReader(candidate).readFlushedBlock() == null
+          && !candidate.file.hasWrongDigest();
+    } finally {
+      close();
+    }
   }
 
   /** Closes the open file. A later read opens it again. */

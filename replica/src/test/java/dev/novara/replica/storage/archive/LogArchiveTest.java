@@ -443,6 +443,26 @@ final class LogArchiveTest {
   }
 
   @Test
+  void emptyFirstSegmentOfAReplacementIsNotThePredecessorOfAPeersSegment() throws Exception {
+    SimulatedDisk replacement = BlockChain.createFormattedDisk(2);
+    try (ReplicaDirectory target = BlockChain.openDirectory(replacement)) {
+      LogPrefix installed = chain.getPrefix(directory.getLog().getFirstBlockIndex() - 1);
+      BlockChain.writeSnapshot(target.getSnapshots(), installed);
+      target.restartLogAfter(installed);
+      target.getLog().getMaintenance().completeCleanup();
+    }
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    files.keySet().removeIf(name -> name.endsWith(".range") || name.contains("-1-"));
+    files.putAll(StoredBytes.readFiles(replacement.openArchive()));
+    replacement.openArchive().restoreImage(StoredBytes.createDisk(files).copyImage());
+
+    DirectoryInspection inspection = DirectoryInspection.inspect(replacement);
+
+    assertThat(inspection.defects()).isEmpty();
+    assertThat(inspection.notes()).anyMatch(note -> note.startsWith("steps 1 to"));
+  }
+
+  @Test
   void backupThatWasInterruptedBeforeItsMetadataIsIncomplete() {
     SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
     files.put(FileNames.INCOMPLETE, new byte[0]);
