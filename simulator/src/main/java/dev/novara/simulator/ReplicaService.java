@@ -202,8 +202,11 @@ final class ReplicaService extends Service {
           process,
           isMaintenance ? new CompositeAgent(agent, backfill, node.getArchiveReadAgent()) : agent);
     }
+    // As above, a thread of its own would change the schedule of each seed.
+    startAgent(process, new CompositeAgent(feed.getApplier(), feed.getSnapshotWriteAgent()));
     // No simulated client sends PRUNE or requests a certificate.
     feed.getAgents().stream()
+        .filter(agent -> !agent.equals(feed.getApplier()) && !agent.equals(feed.getSnapshotWriteAgent()))
         .filter(agent -> !agent.roleName().equals("feed-archive"))
         .forEach(agent -> startAgent(process, agent));
   }

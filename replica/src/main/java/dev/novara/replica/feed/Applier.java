@@ -126,7 +126,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
     snapshots.requestSnapshotThrough(blockIndex);
   }
 
-  /** Frees the book and the ring. The feed server must have stopped. */
+  /** Frees the book and the ring. The feed server and the snapshot writer must have stopped. */
   @Override
   public void close() {
     follower.close();
@@ -150,6 +150,11 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   /** Returns a follower with a book of its own, which must not record. Any thread may call it. */
   BookFollower createScratchFollower() {
     return new BookFollower(venue, directory, ring);
+  }
+
+  /** Returns the agent that encodes and writes the copies of the book. */
+  Agent getSnapshotWriteAgent() {
+    return snapshots.getWriteAgent();
   }
 
   boolean isFollowing() {
@@ -216,6 +221,8 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   private int resumeFollowing() {
     if (state == State.AWAITING_REPAIR) {
       state = follower.seekNextBlock() ? State.FOLLOWING : State.RESTORING;
+    } else if (!snapshots.tryCancelSnapshot()) {
+      return 0;
     } else if (follower.restoreBook(Long.MAX_VALUE)) {
       snapshots.onRestore(follower.getPosition());
       restartRecords();

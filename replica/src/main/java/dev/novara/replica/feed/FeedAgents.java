@@ -23,6 +23,7 @@ import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.IdleStrategy;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.NoOpIdleStrategy;
+import org.agrona.concurrent.SleepingIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** The agents of a replica that read final blocks: the applier, the feed server and its workers. */
@@ -37,6 +38,7 @@ public final class FeedAgents implements AutoCloseable {
 
   private final Network network;
   private final Applier applier;
+  private final long snapshotChunkIntervalNanos;
   private final QueryService queries;
   private final List<Replayer> replayers = new ArrayList<>();
   private final FeedServer server;
@@ -54,6 +56,7 @@ public final class FeedAgents implements AutoCloseable {
       NanoClock clock,
       Counters counters) {
     this.network = network;
+    snapshotChunkIntervalNanos = settings.snapshotChunkIntervalNanos();
     applier = new Applier(settings, venue, replicaIndex, directory, clock, counters);
     queries = new QueryService(directory, voter, applier, signer, network::getMemberState, clock);
     var keyChecker =
@@ -122,10 +125,15 @@ public final class FeedAgents implements AutoCloseable {
     return applier;
   }
 
+  /** Returns the agent that encodes and writes the applier's snapshots. */
+  public Agent getSnapshotWriteAgent() {
+    return applier.getSnapshotWriteAgent();
+  }
+
   /** Returns all agents, for a caller that runs them itself. */
   public List<Agent> getAgents() {
     List<Agent> agents =
-        new ArrayList<>(List.of(applier, server, queries, queries.createArchiveAgent()));
+        new ArrayList<>(List.of(applier, getSnapshotWriteAgent(), server, queries, queries.createArchiveAgent()));
     agents.addAll(replayers);
     return agents;
   }
@@ -133,6 +141,7 @@ public final class FeedAgents implements AutoCloseable {
   /** Starts one unpinned thread per agent. They sleep when idle, to leave the CPUs to the voter. */
   public void startThreads(AgentThreads threads) {
     threads.start(applier, new ApplierIdleStrategy(), CpuAffinity.UNPINNED);
+    threads.start(getSnapshotWriteAgent(), new SleepingIdleStrategy(snapshotChunkIntervalNanos), CpuAffinity.UNPINNED);
     threads.start(server, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
     threads.start(queries, queries.getSignal(), CpuAffinity.UNPINNED);
     threads.start(queries.createArchiveAgent(), queries.getArchiveSignal(), CpuAffinity.UNPINNED);

@@ -1,11 +1,9 @@
 package dev.novara.replica.feed;
 
-import dev.novara.book.SnapshotEncoder;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.ReplicaDirectory;
-import dev.novara.replica.storage.disk.DiskFullException;
 import dev.novara.replica.storage.log.BlockLog;
 import dev.novara.replica.storage.log.LogDamageException;
 import dev.novara.replica.storage.log.LogPrefix;
@@ -22,8 +20,8 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the book to memory at a block boundary, then encodes the copy and writes it in paced
- * chunks while the book moves on. The replicas take turns, so that a quorum never writes snapshots
+ * Copies the book to memory at a block boundary, and passes the copy to a {@link
+ * SnapshotWriteAgent}. The replicas take turns, so that a quorum never writes snapshots
  * at the same time. A snapshot by time or on request first closes the active segment, so that it
  * covers that segment.
  *
@@ -38,16 +36,10 @@ final class SnapshotTaker implements AutoCloseable {
   private final Supplier<BookFollower> followerFactory;
   private final NanoClock clock;
   private final long offsetSteps;
-  private @Nullable SnapshotWriter writer;
-
-  /** Has parts left for {@link #writer}. */
-  private @Nullable SnapshotEncoder encoder;
-
-  private LogPosition writerPosition = LogPosition.START;
+  private final SnapshotWriteAgent writeAgent;
   private long dueStep;
   private long dueNanos;
   private long requiredBlockIndex;
-  private long nextChunkNanos;
   private boolean isAwaitingRoll;
   private volatile boolean isRequested;
   private volatile boolean isDueNow;
@@ -78,6 +70,7 @@ final class SnapshotTaker implements AutoCloseable {
     this.directory = directory;
     this.followerFactory = followerFactory;
     this.clock = clock;
+    writeAgent = new SnapshotWriteAgent(settings.snapshotChunkIntervalNanos(), clock);
     offsetSteps = settings.snapshotIntervalSteps() / Limits.REPLICA_COUNT * replicaIndex;
     long offsetNanos = settings.snapshotIntervalNanos() / Limits.REPLICA_COUNT * replicaIndex;
     dueNanos = clock.nanoTime() + settings.snapshotIntervalNanos() - offsetNanos;
@@ -115,8 +108,19 @@ final class SnapshotTaker implements AutoCloseable {
     }
   }
 
+  SnapshotWriteAgent getWriteAgent() {
+    return writeAgent;
+  }
+
+  /** Discards the snapshot in progress, and returns true once none can become durable. */
+  boolean tryCancelSnapshot() {
+    closeScratchFollower();
+    writeAgent.cancelSnapshot();
+    return writeAgent.isIdle();
+  }
+
+  /** {@link #tryCancelSnapshot} must have returned true. */
   void onRestore(LogPosition position) {
-    close();
     newestPosition.set(position);
     scheduleAfter(position.lastStep());
   }
@@ -124,12 +128,8 @@ final class SnapshotTaker implements AutoCloseable {
   /** Does one bounded part of the work. {@code follower} must be at the end of a block. */
   int doWork(BookFollower follower) {
     try {
-      if (encoder != null) {
-        writeFullChunkIfDue(Objects.requireNonNull(writer));
-        return encodePart(encoder);
-      }
-      if (writer != null) {
-        return writeChunk(writer);
+      if (!writeAgent.isIdle()) {
+        return 0;
       }
       if (scratchFollower != null) {
         if (follower.isAtDisconnectCancel()) {
@@ -144,29 +144,19 @@ final class SnapshotTaker implements AutoCloseable {
         return startReplayIfStalled(follower.getPosition());
       }
       return beginSnapshot(follower);
-    } catch (DiskFullException exception) {
-      // A snapshot only shortens recovery, and the log needs the space more.
-      LOGGER.log(Level.WARNING, "skipped a snapshot: " + exception.getMessage());
-      close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return 1;
   }
 
   @Override
   public void close() {
     closeScratchFollower();
-    CloseHelper.close(encoder);
-    encoder = null;
-    if (writer != null) {
-      writer.close();
-      writer = null;
-    }
+    writeAgent.close();
   }
 
   private int beginSnapshot(BookFollower source) throws IOException {
-    writerPosition = source.getPosition();
+    LogPosition writerPosition = source.getPosition();
     EpochHistory history = directory.getLog().getEpochHistory();
     if (history.getEpochOfBlock(writerPosition.blockIndex()) != writerPosition.epoch()) {
       // Damage cut the log back to before this epoch, and the repair is not complete.
@@ -180,26 +170,15 @@ final class SnapshotTaker implements AutoCloseable {
     if (writerPosition.blockIndex() == getNewestPosition().blockIndex()) {
       return 0;
     }
-    writer = directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
-    encoder = source.getBook().beginSnapshot(writer);
-    nextChunkNanos = clock.nanoTime();
-    return encodePart(encoder);
-  }
-
-  /** For a deep book, the paced writes take about as long as the encoding, so they overlap it. */
-  private void writeFullChunkIfDue(SnapshotWriter activeWriter) {
-    if (activeWriter.hasFullChunk() && clock.nanoTime() - nextChunkNanos >= 0) {
-      activeWriter.writeFullChunk();
-      nextChunkNanos = clock.nanoTime() + settings.snapshotChunkIntervalNanos();
-    }
-  }
-
-  private int encodePart(SnapshotEncoder activeEncoder) throws IOException {
-    if (activeEncoder.writePart()) {
-      activeEncoder.close();
-      encoder = null;
-    }
+    SnapshotWriter writer = directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
+    writeAgent.submitSnapshot(source.getBook().beginSnapshot(writer), writer, () -> recordDurableSnapshot(writerPosition));
     return 1;
+  }
+
+  /** Runs on the thread of {@link #writeAgent}. */
+  private void recordDurableSnapshot(LogPosition position) {
+    newestPosition.set(position);
+    isDueNow = false;
   }
 
   /** A running sequencer logs the next step at once, which saves the memory of a scratch book. */
@@ -280,19 +259,6 @@ final class SnapshotTaker implements AutoCloseable {
     long boundary =
         Math.max(requiredBlockIndex, log.findSegmentBoundary(log.getFlushedBlockIndex()));
     return follower.getPosition().blockIndex() >= Math.min(boundary, log.getFinalBlockIndex());
-  }
-
-  private int writeChunk(SnapshotWriter activeWriter) {
-    if (clock.nanoTime() - nextChunkNanos < 0) {
-      return 0;
-    }
-    if (activeWriter.writeNextChunk()) {
-      newestPosition.set(writerPosition);
-      isDueNow = false;
-      close();
-    }
-    nextChunkNanos = clock.nanoTime() + settings.snapshotChunkIntervalNanos();
-    return 1;
   }
 
   private void scheduleAfter(long step) {

@@ -3,6 +3,7 @@ package dev.novara.replica.feed;
 import static dev.novara.replica.feed.Applier.APPLIED_STEP_COUNTER;
 import static dev.novara.replica.feed.Applier.SNAPSHOT_STEP_COUNTER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.Principal;
@@ -101,23 +102,62 @@ class ApplierTest extends FeedFixture {
   }
 
   @Test
+  void blockedSnapshotFlushDelaysNoBlockOrRecord() {
+    ScriptedReplica replica = replicas.getFirst();
+    log.addRandomBlocks(3);
+    applyLog();
+    long snapshotStep = log.getLastStep();
+    long snapshotStateHash = log.book.computeStateHash();
+    RecordingSubscriber subscriber = subscribe(Principal.OPERATOR, 1, FeedFilter.ALL);
+    replica.onSnapshotFlush =
+        () -> {
+          replica.onSnapshotFlush = () -> {};
+          log.addRandomBlocks(3);
+          applyLog();
+          runUntilComplete(subscriber);
+          assertThat(replica.getCounter(SNAPSHOT_STEP_COUNTER)).isZero();
+        };
+
+    replica.feed.getApplier().requestSnapshot();
+    runUntil(() -> replica.getCounter(SNAPSHOT_STEP_COUNTER) == snapshotStep);
+
+    assertThat(log.getLastStep()).isGreaterThan(snapshotStep);
+    assertThat(subscriber.rows).isEqualTo(log.rows);
+    try (BookFollower follower = replica.feed.getApplier().createScratchFollower()) {
+      assertThat(follower.restoreBook(Long.MAX_VALUE)).isTrue();
+      assertThat(follower.getBook().computeStateHash()).isEqualTo(snapshotStateHash);
+    }
+  }
+
+  @Test
+  void snapshotInProgressDoesNotReplaceThePositionOfAPeerSnapshot() {
+    ScriptedReplica replica = replicas.getFirst();
+    log.addRandomBlocks(3);
+    applyLog();
+    replica.onSnapshotFlush =
+        () -> {
+          replica.onSnapshotFlush = () -> {};
+          assertThatCode(() -> installPeerSnapshot(replica)).doesNotThrowAnyException();
+          runCycles(20);
+        };
+
+    replica.feed.getApplier().requestSnapshot();
+    runUntil(() -> log.blocks.size() > 3);
+    applyLog();
+
+    assertThat(replica.getCounter(SNAPSHOT_STEP_COUNTER)).isEqualTo(log.getLastStep());
+    assertThat(replica.disk.listFiles()).noneMatch(name -> name.endsWith(".partial"));
+    assertBookIsCorrect(replica);
+  }
+
+  @Test
   void reloadsAfterAPeerSnapshotReplacesTheLog() throws IOException {
     ScriptedReplica replica = replicas.getFirst();
     log.addRandomBlocks(3);
     applyLog();
     RecordingSubscriber subscriber = subscribe(Principal.OPERATOR, 1, FeedFilter.ALL);
     runUntilComplete(subscriber);
-    replica.isPaused = true;
-    log.addRandomBlocks(20);
-    applyLog();
-    var peerLog = replicas.get(1).directory.getLog();
-    var prefix = new LogPrefix(peerLog.getFlushedPosition(), peerLog.getEpochHistory());
-    try (SnapshotWriter writer = replica.directory.getSnapshots().beginSnapshot(prefix)) {
-      log.book.writeSnapshot(writer);
-      runUntil(writer::writeNextChunk);
-    }
-    replica.directory.restartLogAfter(prefix);
-    replica.isPaused = false;
+    installPeerSnapshot(replica);
     log.addRandomBlocks(1);
     applyLog();
     assertBookIsCorrect(replica);
@@ -141,6 +181,20 @@ class ApplierTest extends FeedFixture {
     assertThat(replica.getCounter(APPLIED_STEP_COUNTER)).isLessThan(log.getLastStep());
     applyLog();
     assertBookIsCorrect(replica);
+  }
+
+  private void installPeerSnapshot(ScriptedReplica replica) throws IOException {
+    replica.isPaused = true;
+    log.addRandomBlocks(20);
+    applyLog();
+    var peerLog = replicas.get(1).directory.getLog();
+    var prefix = new LogPrefix(peerLog.getFlushedPosition(), peerLog.getEpochHistory());
+    try (SnapshotWriter writer = replica.directory.getSnapshots().beginSnapshot(prefix)) {
+      log.book.writeSnapshot(writer);
+      runUntil(writer::writeNextChunk);
+    }
+    replica.directory.restartLogAfter(prefix);
+    replica.isPaused = false;
   }
 
   private void assertBookIsCorrect(ScriptedReplica replica) {

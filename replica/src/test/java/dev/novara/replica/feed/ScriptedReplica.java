@@ -45,6 +45,9 @@ final class ScriptedReplica implements VoterView {
   /** Runs inside each access to the archive. Duty cycles that it runs skip the accessing agent. */
   Runnable onArchiveAccess = () -> {};
 
+  /** As {@link #onArchiveAccess}, for each flush of an unfinished snapshot. */
+  Runnable onSnapshotFlush = () -> {};
+
   FeedSettings settings;
   VoteSigner signer;
   ReplicaDirectory directory;
@@ -75,6 +78,13 @@ final class ScriptedReplica implements VoterView {
   void start() {
     var observedDisk =
         new ForwardingDisk(disk) {
+          @Override
+          protected void beforeFlush(String name) {
+            if (name.matches("\\d+\\.partial")) {
+              onSnapshotFlush.run();
+            }
+          }
+
           @Override
           public void addToArchive(String name, String archivedName) {
             onArchiveAccess.run();
