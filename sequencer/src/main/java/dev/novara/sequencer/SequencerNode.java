@@ -152,6 +152,7 @@ public final class SequencerNode {
                 exchange,
                 lanes,
                 book.getControls(),
+                engine.getPenalties(),
                 clock,
                 saltSource.nextInt(),
                 counters,

@@ -16,6 +16,7 @@ import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.sequencer.LaneSeat;
+import dev.novara.sequencer.round.PenaltyView;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
@@ -71,6 +72,7 @@ public final class IngressAgent implements Agent {
       IngressExchange exchange,
       LaneSeat lanes,
       VenueControls controls,
+      PenaltyView penalties,
       NanoClock clock,
       int firstChallenge,
       Counters allCounters,
@@ -101,7 +103,7 @@ public final class IngressAgent implements Agent {
             firstChallenge);
     long laneMask = setup.shards().getLaneMask(shard);
     scheduler =
-        new RequestScheduler(lanes.control(), lanes.laneAddresses(), laneMask, clock, counters);
+        new RequestScheduler(lanes.control(), lanes.laneAddresses(), laneMask, penalties, clock, counters);
     recordScheduler = new RecordScheduler(exchange.getRecords().getQueue(shard), counters);
     forwarder = new EventForwarder(lanes.eventFiles(), lanes.seat(), laneMask, binder);
   }

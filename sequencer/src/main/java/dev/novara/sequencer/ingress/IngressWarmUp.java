@@ -113,6 +113,7 @@ public final class IngressWarmUp {
             exchange,
             lanes,
             book.getControls(),
+            engine.getPenalties(),
             clock,
             0,
             counters,

@@ -5,6 +5,7 @@ import static dev.novara.protocol.ingress.IngressMessages.REQUEST_BYTES;
 
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.RequestChannel;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
@@ -67,6 +68,21 @@ final class RequestQueue {
 
   boolean isExpired(int index, long nowNanos) {
     return nowNanos - entries.getLong(getOffset(index) + REQUEST_BYTES) > 0;
+  }
+
+  /** Returns whether request {@code index} is a cancel, a reduce or a mass cancel. */
+  boolean isCancel(int index) {
+    return LaneLayout.isCancel(StepBatch.unpackType(entries.getLong(getOffset(index))));
+  }
+
+  /** Returns the index of the first request for which {@link #isCancel} is true, or -1. */
+  int findFirstCancel() {
+    for (int index = 0; index < count; index++) {
+      if (isCancel(index)) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   /** Returns false if request {@code index} waits for an earlier record, or the lane refuses it. */

@@ -7,6 +7,7 @@ import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.RequestChannel;
 import dev.novara.sequencer.ingress.FirmSession.State;
+import dev.novara.sequencer.round.PenaltyView;
 import java.util.ArrayDeque;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Moves requests from the firms' queues through the lanes, one batch at a time. A round sheds what
  * it cannot take, so the batch size follows what the rounds have taken, and the firms share it in
  * turn. A BUSY request is repeated until its deadline, unless a later one of its firm was applied.
+ *
+ * <p>The orders of a firm with a penalty enter no lane, because their BUSY would shrink the batch of
+ * all firms. They wait for the end of the penalty, unless a cancel follows them.
  */
 final class RequestScheduler {
   private static final int MIN_BATCH_SIZE = 4;
@@ -24,6 +28,7 @@ final class RequestScheduler {
   /** Each lane in a batch costs the round a cache miss, so a turn is not shorter than this. */
   private static final int MIN_TURN_SIZE = 32;
 
+  private final PenaltyView penalties;
   private final NanoClock clock;
   private final IngressCounters counters;
   private final @Nullable Lane[] lanes;
@@ -40,8 +45,10 @@ final class RequestScheduler {
       ControlBlock control,
       long[] laneAddresses,
       long laneMask,
+      PenaltyView penalties,
       NanoClock clock,
       IngressCounters counters) {
+    this.penalties = penalties;
     this.clock = clock;
     this.counters = counters;
     lanes = new Lane[laneAddresses.length];
@@ -92,26 +99,32 @@ final class RequestScheduler {
       return 0;
     }
     int turnSize = Math.max(MIN_TURN_SIZE, batchSize / turnCount);
-    int expiredCount = 0;
+    int shedCount = 0;
     sentCount = 0;
     appliedCount = 0;
     for (; turnCount > 0 && sentCount < batchSize; turnCount--) {
       FirmSession session = readySessions.remove();
       session.isScheduled = false;
-      for (; session.queue.getCount() > 0 && session.queue.isExpired(0, nowNanos); expiredCount++) {
+      for (; session.queue.getCount() > 0 && session.queue.isExpired(0, nowNanos); shedCount++) {
         sendBusy(session);
       }
-      stageRequests(session, Math.min(turnSize, batchSize - sentCount), nowNanos);
+      boolean hasPenalty = penalties.hasPenalty(session.firm, nowNanos);
+      if (hasPenalty) {
+        for (int count = session.queue.findFirstCancel(); count > 0; count--, shedCount++) {
+          sendBusy(session);
+        }
+      }
+      stageRequests(session, Math.min(turnSize, batchSize - sentCount), hasPenalty, nowNanos);
       schedule(session);
     }
     for (long mask = openLanes; mask != 0; mask &= mask - 1) {
       getLane(Long.numberOfTrailingZeros(mask)).channel.publishNow(clock);
     }
     counters.batches.getAndAddRelease(sentCount > 0 ? 1 : 0);
-    return sentCount + expiredCount;
+    return sentCount + shedCount;
   }
 
-  private void stageRequests(FirmSession session, int maxCount, long nowNanos) {
+  private void stageRequests(FirmSession session, int maxCount, boolean hasPenalty, long nowNanos) {
     int laneIndex = session.firm % lanes.length;
     Lane lane = getLane(laneIndex);
     RequestQueue queue = session.queue;
@@ -119,6 +132,7 @@ final class RequestScheduler {
     int count = 0;
     while (count < endIndex
         && !queue.isExpired(count, nowNanos)
+        && (!hasPenalty || queue.isCancel(count))
         && queue.tryStage(count, lane.channel, nowNanos)) {
       count++;
     }

@@ -74,6 +74,10 @@ final class FirmGate {
     return registrationGate;
   }
 
+  PenaltyView getPenalties() {
+    return penalties;
+  }
+
   RoundMemory getTables() {
     return tables;
   }

@@ -2,6 +2,7 @@ package dev.novara.sequencer.round;
 
 import dev.novara.protocol.Limits;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Limits the share of the time that long orders take, since they delay all other requests. A firm
@@ -9,7 +10,7 @@ import java.util.Arrays;
  * penalty. A charge is also a <i>debt</i>, which decays more slowly the more firms have one, and
  * which counts only if the firm sends another long order. See journal/firm-time-share.md.
  */
-final class LongOrderPenalties {
+final class LongOrderPenalties implements PenaltyView {
   /** 50 times a unit's duration, so that long orders take 2% of the time. */
   private static final long PENALTY_NANOS_PER_UNIT = 1250;
 
@@ -20,7 +21,7 @@ final class LongOrderPenalties {
 
   private final long waivedNanos;
   private final long[] debtEndNanos = new long[Limits.MAX_FIRMS];
-  private final long[] penaltyEndNanos = new long[Limits.MAX_FIRMS];
+  private final AtomicLongArray penaltyEndNanos = new AtomicLongArray(Limits.MAX_FIRMS);
   private final long[] uncappedEndNanos = new long[Limits.MAX_FIRMS];
   private final int[] debtors = new int[Limits.MAX_FIRMS];
   private int debtorCount;
@@ -28,7 +29,9 @@ final class LongOrderPenalties {
   LongOrderPenalties(int boundNanos) {
     waivedNanos = WAIVED_BOUND_COUNT * boundNanos;
     Arrays.fill(debtEndNanos, Long.MIN_VALUE);
-    Arrays.fill(penaltyEndNanos, Long.MIN_VALUE);
+    for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
+      penaltyEndNanos.setPlain(firm, Long.MIN_VALUE);
+    }
     Arrays.fill(uncappedEndNanos, Long.MIN_VALUE);
   }
 
@@ -48,12 +51,12 @@ final class LongOrderPenalties {
     long startNanos = Math.max(debtEndNanos[firm], nowNanos);
     debtEndNanos[firm] = startNanos + chargeNanos * debtorCount;
     uncappedEndNanos[firm] = startNanos + chargeNanos - waivedNanos;
-    penaltyEndNanos[firm] = Math.min(uncappedEndNanos[firm], nowNanos + MAX_PENALTY_NANOS);
+    penaltyEndNanos.setOpaque(firm, Math.min(uncappedEndNanos[firm], nowNanos + MAX_PENALTY_NANOS));
   }
 
-  /** Returns whether all orders of {@code firm} are shed. */
-  boolean hasPenalty(int firm, long nowNanos) {
-    return nowNanos < penaltyEndNanos[firm];
+  @Override
+  public boolean hasPenalty(int firm, long nowNanos) {
+    return nowNanos < penaltyEndNanos.getOpaque(firm);
   }
 
   /**

@@ -172,6 +172,10 @@ public final class RoundEngine implements Agent {
     return firmGate.getRegistrationGate();
   }
 
+  public PenaltyView getPenalties() {
+    return firmGate.getPenalties();
+  }
+
   /** Makes a warm-up's engine run the vector code before it is compiled. */
   void setWarmingVectors(boolean isWarming) {
     isWarmingVectors = isWarming;
