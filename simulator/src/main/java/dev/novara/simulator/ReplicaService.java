@@ -206,7 +206,9 @@ final class ReplicaService extends Service {
     startAgent(process, new CompositeAgent(feed.getApplier(), feed.getSnapshotWriteAgent()));
     // No simulated client sends PRUNE or requests a certificate.
     feed.getAgents().stream()
-        .filter(agent -> !agent.equals(feed.getApplier()) && !agent.equals(feed.getSnapshotWriteAgent()))
+        .filter(
+            agent ->
+                !agent.equals(feed.getApplier()) && !agent.equals(feed.getSnapshotWriteAgent()))
         .filter(agent -> !agent.roleName().equals("feed-archive"))
         .forEach(agent -> startAgent(process, agent));
   }

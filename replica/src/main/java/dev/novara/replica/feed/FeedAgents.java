@@ -133,7 +133,9 @@ public final class FeedAgents implements AutoCloseable {
   /** Returns all agents, for a caller that runs them itself. */
   public List<Agent> getAgents() {
     List<Agent> agents =
-        new ArrayList<>(List.of(applier, getSnapshotWriteAgent(), server, queries, queries.createArchiveAgent()));
+        new ArrayList<>(
+            List.of(
+                applier, getSnapshotWriteAgent(), server, queries, queries.createArchiveAgent()));
     agents.addAll(replayers);
     return agents;
   }
@@ -141,7 +143,10 @@ public final class FeedAgents implements AutoCloseable {
   /** Starts one unpinned thread per agent. They sleep when idle, to leave the CPUs to the voter. */
   public void startThreads(AgentThreads threads) {
     threads.start(applier, new ApplierIdleStrategy(), CpuAffinity.UNPINNED);
-    threads.start(getSnapshotWriteAgent(), new SleepingIdleStrategy(snapshotChunkIntervalNanos), CpuAffinity.UNPINNED);
+    threads.start(
+        getSnapshotWriteAgent(),
+        new SleepingIdleStrategy(snapshotChunkIntervalNanos),
+        CpuAffinity.UNPINNED);
     threads.start(server, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
     threads.start(queries, queries.getSignal(), CpuAffinity.UNPINNED);
     threads.start(queries.createArchiveAgent(), queries.getArchiveSignal(), CpuAffinity.UNPINNED);

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the book to memory at a block boundary, and passes the copy to a {@link
- * SnapshotWriteAgent}. The replicas take turns, so that a quorum never writes snapshots
- * at the same time. A snapshot by time or on request first closes the active segment, so that it
- * covers that segment.
+ * SnapshotWriteAgent}. The replicas take turns, so that a quorum never writes snapshots at the same
+ * time. A snapshot by time or on request first closes the active segment, so that it covers that
+ * segment.
  *
  * <p>No snapshot ends with a cancel on disconnect, because it would not tell a sequencer that its
  * next step must end the registration.
@@ -170,8 +170,12 @@ final class SnapshotTaker implements AutoCloseable {
     if (writerPosition.blockIndex() == getNewestPosition().blockIndex()) {
       return 0;
     }
-    SnapshotWriter writer = directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
-    writeAgent.submitSnapshot(source.getBook().beginSnapshot(writer), writer, () -> recordDurableSnapshot(writerPosition));
+    SnapshotWriter writer =
+        directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
+    writeAgent.submitSnapshot(
+        source.getBook().beginSnapshot(writer),
+        writer,
+        () -> recordDurableSnapshot(writerPosition));
     return 1;
   }
 

@@ -103,7 +103,8 @@ public final class IngressAgent implements Agent {
             firstChallenge);
     long laneMask = setup.shards().getLaneMask(shard);
     scheduler =
-        new RequestScheduler(lanes.control(), lanes.laneAddresses(), laneMask, penalties, clock, counters);
+        new RequestScheduler(
+            lanes.control(), lanes.laneAddresses(), laneMask, penalties, clock, counters);
     recordScheduler = new RecordScheduler(exchange.getRecords().getQueue(shard), counters);
     forwarder = new EventForwarder(lanes.eventFiles(), lanes.seat(), laneMask, binder);
   }

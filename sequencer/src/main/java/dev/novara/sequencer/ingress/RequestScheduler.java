@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * it cannot take, so the batch size follows what the rounds have taken, and the firms share it in
  * turn. A BUSY request is repeated until its deadline, unless a later one of its firm was applied.
  *
- * <p>The orders of a firm with a penalty enter no lane, because their BUSY would shrink the batch of
- * all firms. They wait for the end of the penalty, unless a cancel follows them.
+ * <p>The orders of a firm with a penalty enter no lane, because their BUSY would shrink the batch
+ * of all firms. They wait for the end of the penalty, unless a cancel follows them.
  */
 final class RequestScheduler {
   private static final int MIN_BATCH_SIZE = 4;

@@ -2,6 +2,7 @@ package dev.novara.sequencer.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** An active sequencer and a standby, in ticks of 50 us. The standby reports every 0.5 ms. */
@@ -16,6 +17,7 @@ final class StandbyLagLimitTest {
   private long appliedStep = 1;
   private long reportedStep = 1;
   private long maxLagSteps;
+  private int reportIntervalTicks = 10;
 
   @Test
   void aStandbyThatKeepsUpLimitsNothing() {
@@ -51,13 +53,23 @@ final class StandbyLagLimitTest {
     assertThat(runSecond(40_000_000, 100_000)).isBetween(5_000_000L, 5_200_000L);
   }
 
+  @Test
+  @ExpectedToFail(value = "5 ms without progress remove the limit", failure = "maximum lag")
+  void aStandbyThatAdvancesEveryTwentyMillisecondsHasABoundedLag() {
+    reportIntervalTicks = 400;
+
+    runSecond(40_000_000, 8_000_000);
+
+    assertThat(maxLagSteps).as("maximum lag").isLessThan(10 * MAX_LAG_STEPS);
+  }
+
   /** Returns the count of admitted steps. */
   private long runSecond(long offeredPerSecond, long replayedPerSecond) {
     long firstStep = lastStep;
     for (int tick = 0; tick < TICKS_PER_SECOND; tick++) {
       nowNanos += TICK_NANOS;
       appliedStep = Math.min(lastStep, appliedStep + replayedPerSecond / TICKS_PER_SECOND);
-      reportedStep = tick % 10 == 0 ? appliedStep : reportedStep;
+      reportedStep = tick % reportIntervalTicks == 0 ? appliedStep : reportedStep;
       long stepLimit = limit.computeStepLimit(reportedStep, lastStep, lastStep, nowNanos);
       lastStep = Math.clamp(stepLimit, lastStep, lastStep + offeredPerSecond / TICKS_PER_SECOND);
       maxLagSteps = Math.max(maxLagSteps, lastStep - appliedStep);
