@@ -8,4 +8,4 @@
   so their backlog stays longer than the slack. The log then carries records whose requests all expire.
 - **Extent:** A saturated gateway wrote at most 25 MB/s of records, and the blocks take 65 MB/s. One or two gateways cannot sustain such a backlog. It was not seen on real processes.
 - **Rejected fix:** To start the slack when the records are forwarded would leave an order without a deadline while the encoder stalls. The gateway's limits for stale orders rely on that deadline.
-- **Test:** None. A seed repeats only on its own build. The simulator's demand for progress is unchanged, so other seeds with `--records` can fail in the same way.
+- **Test:** `RecordBacklogTest`, which is expected to fail. A seed repeats only on its own build. The simulator's demand for progress is unchanged, so other seeds with `--records` can fail in the same way.
