@@ -16,6 +16,7 @@
     <!-- Bit (firm mod 64) of word (firm / 64) -->
     <type name="firmMask" primitiveType="int64" length="64"/>
     <type name="laneIntervals" primitiveType="uint16" length="64"/>
+    <type name="laneSteps" primitiveType="int64" length="64"/>
     <type name="replicaIds" primitiveType="int64" length="5"/>
     <enum name="Flag" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
@@ -176,6 +177,8 @@
     <field name="silentIntervals" id="4" type="laneIntervals"/>
     <field name="reporterId" id="5" type="int64"/>
     <field name="sequence" id="6" type="int64"/>
+    <field name="dueFirms" id="7" type="firmMask" sinceVersion="9"/>
+    <field name="decisionSteps" id="8" type="laneSteps" sinceVersion="9"/>
   </sbe:message>
 
   <!-- Log transfer from a replica to a sequencer or a peer -->

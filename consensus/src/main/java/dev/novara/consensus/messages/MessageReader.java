@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.consensus.codec.ControlRequestDecoder;
 import dev.novara.consensus.codec.MessageHeaderDecoder;
+import dev.novara.consensus.codec.PollReportDecoder;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.protocol.ControlStep;
@@ -69,6 +70,7 @@ public final class MessageReader {
   private static int getOldestBlockLength(MessageDecoderFlyweight decoder) {
     return switch (decoder.sbeTemplateId()) {
       case SnapshotChunkDecoder.TEMPLATE_ID -> SnapshotChunkDecoder.finalBlockIndexEncodingOffset();
+      case PollReportDecoder.TEMPLATE_ID -> PollReportDecoder.dueFirmsEncodingOffset();
       default -> decoder.sbeBlockLength();
     };
   }

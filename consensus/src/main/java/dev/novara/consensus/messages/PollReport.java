@@ -14,6 +14,8 @@ public final class PollReport {
   private static final int MAX_SILENT_INTERVALS = 0xfffe;
 
   private final BitSet firms = new BitSet(Limits.MAX_FIRMS);
+  private final BitSet dueFirms = new BitSet(Limits.MAX_FIRMS);
+  private final long[] decisionSteps = new long[Limits.MAX_LANES];
   private final int[] silentIntervals = new int[Limits.MAX_LANES];
   private long laneDirectoryId;
   private int intervalNanos;
@@ -23,6 +25,8 @@ public final class PollReport {
   /** Removes all firms, and sets the source and the time between its reports. */
   public void reset(long newLaneDirectoryId, int newIntervalNanos) {
     firms.clear();
+    dueFirms.clear();
+    Arrays.fill(decisionSteps, 0);
     Arrays.fill(silentIntervals, 0);
     laneDirectoryId = newLaneDirectoryId;
     intervalNanos = newIntervalNanos;
@@ -31,6 +35,22 @@ public final class PollReport {
   /** Returns the modifiable set of firm numbers. */
   public BitSet getFirms() {
     return firms;
+  }
+
+  /**
+   * Returns the modifiable set of the firms whose client has polled after its host decided their
+   * cancel. Their polls count only for a registration after {@link #getDecisionStep}.
+   */
+  public BitSet getDueFirms() {
+    return dueFirms;
+  }
+
+  public long getDecisionStep(int lane) {
+    return decisionSteps[lane];
+  }
+
+  public void setDecisionStep(int lane, long step) {
+    decisionSteps[lane] = step;
   }
 
   public long getLaneDirectoryId() {
@@ -71,10 +91,13 @@ public final class PollReport {
     for (int lane = 0; lane < silentIntervals.length; lane++) {
       silentIntervals[lane] = decoder.silentIntervals(lane);
     }
+    boolean hasDueFirms = decoder.actingVersion() >= PollReportDecoder.dueFirmsSinceVersion();
     for (int index = 0; index < PollReportDecoder.firmsLength(); index++) {
-      for (long word = decoder.firms(index); word != 0; word &= word - 1) {
-        firms.set(index * Long.SIZE + Long.numberOfTrailingZeros(word));
-      }
+      addWord(firms, index, decoder.firms(index));
+      addWord(dueFirms, index, hasDueFirms ? decoder.dueFirms(index) : 0);
+    }
+    for (int lane = 0; lane < decisionSteps.length && hasDueFirms; lane++) {
+      decisionSteps[lane] = decoder.decisionSteps(lane);
     }
   }
 
@@ -84,14 +107,27 @@ public final class PollReport {
     encoder.reporterId(reporterId).sequence(sequence);
     for (int lane = 0; lane < silentIntervals.length; lane++) {
       encoder.silentIntervals(lane, silentIntervals[lane]);
+      encoder.decisionSteps(lane, decisionSteps[lane]);
     }
-    int firm = firms.nextSetBit(0);
     for (int index = 0; index < PollReportEncoder.firmsLength(); index++) {
-      long word = 0;
-      for (; firm >= 0 && firm / Long.SIZE == index; firm = firms.nextSetBit(firm + 1)) {
-        word |= 1L << firm;
-      }
-      encoder.firms(index, word);
+      encoder.firms(index, getWord(firms, index));
+      encoder.dueFirms(index, getWord(dueFirms, index));
     }
+  }
+
+  private static void addWord(BitSet set, int wordIndex, long word) {
+    for (long rest = word; rest != 0; rest &= rest - 1) {
+      set.set(wordIndex * Long.SIZE + Long.numberOfTrailingZeros(rest));
+    }
+  }
+
+  private static long getWord(BitSet set, int wordIndex) {
+    long word = 0;
+    for (int firm = set.nextSetBit(wordIndex * Long.SIZE);
+        firm >= 0 && firm / Long.SIZE == wordIndex;
+        firm = set.nextSetBit(firm + 1)) {
+      word |= 1L << firm;
+    }
+    return word;
   }
 }

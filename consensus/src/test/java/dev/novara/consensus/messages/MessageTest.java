@@ -75,6 +75,8 @@ class MessageTest {
     sent.reset(7, 10);
     List.of(0, 63, 64, 1000, 4095).forEach(sent.getFirms()::set);
     sent.setIdentity(8, 9);
+    List.of(2, 4094).forEach(sent.getDueFirms()::set);
+    sent.setDecisionStep(63, 77);
     sent.setSilentNanos(1, 25);
     sent.setSilentNanos(63, Long.MAX_VALUE);
     sent.write(writer);
@@ -144,6 +146,22 @@ class MessageTest {
     wrapFrame(toVersion9(frame));
     assertThatThrownBy(() -> reader.readFields(new SnapshotChunkDecoder()))
         .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void aPollReportOfVersion8HasNoDueFirm() {
+    var report = new PollReport();
+    report.reset(7, 10);
+    report.getFirms().set(3);
+    report.getDueFirms().set(4);
+    report.write(writer);
+    // 668 bytes are the fields of version 8.
+    wrapFrame("9c02120001000800" + captureFrame().substring(16, 16 + 2 * 668));
+
+    report.read(reader.readFields(new PollReportDecoder()));
+
+    assertThat(report.getFirms().stream()).containsExactly(3);
+    assertThat(report.getDueFirms().stream()).isEmpty();
   }
 
   private static String toVersion9(String frame) {

@@ -256,16 +256,27 @@ final class DisconnectMonitor {
 
   /** {@code report} is of another lane directory. */
   void onPollReport(PollReport report) {
-    long marginNanos = (long) REMOTE_MARGIN_INTERVALS * report.getIntervalNanos();
     BitSet firms = report.getFirms();
     for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
-      long reportedNanos = report.getSilentNanos(firm % lanes.length) - marginNanos;
-      silentNanos[firm] = Math.min(silentNanos[firm], reportedNanos);
-      // The firm's program runs on another host, so this host's decision must not await a later
-      // lead.
-      lanes[firm % lanes.length].record.getDueCancels().removeFirm(firm / lanes.length);
-      wasJustConnected[firm] = true;
+      countRemotePoll(report, firm);
     }
+    // A host without a running sequencer keeps a decision that another host has long logged.
+    firms = report.getDueFirms();
+    for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
+      long registrationStep = Math.max(registrationSteps[firm], controls.getRegistrationStep(firm));
+      if (registrationStep == 0 || registrationStep > report.getDecisionStep(firm % lanes.length)) {
+        countRemotePoll(report, firm);
+      }
+    }
+  }
+
+  private void countRemotePoll(PollReport report, int firm) {
+    long marginNanos = (long) REMOTE_MARGIN_INTERVALS * report.getIntervalNanos();
+    long reportedNanos = report.getSilentNanos(firm % lanes.length) - marginNanos;
+    silentNanos[firm] = Math.min(silentNanos[firm], reportedNanos);
+    // The firm's program runs on another host, so this host's decision must not await a later lead.
+    lanes[firm % lanes.length].record.getDueCancels().removeFirm(firm / lanes.length);
+    wasJustConnected[firm] = true;
   }
 
   /** Returns the count of steps that it requested. {@code epoch} is 0 if it may request none. */
@@ -476,6 +487,9 @@ final class DisconnectMonitor {
         if (controlStep <= finalStep && (epoch != 0 || controlStep > decisionStep)) {
           cancels.removeFirm(index);
         }
+      } else if (epoch != 0 && registrationStep == 0) {
+        // A snapshot of protocol version 1 does not show whether the registration is a later one.
+        cancels.removeFirm(index);
       } else if (epoch != 0 && !dueFirms.get(firm)) {
         addDueFirm(firm);
       }

@@ -64,7 +64,7 @@ public final class PollReporter {
         report.setSilentNanos(lane, measureSilence(lane, nowNanos - heartbeat, sampleAgeNanos));
       }
     }
-    if (!report.getFirms().isEmpty()) {
+    if (!report.getFirms().isEmpty() || !report.getDueFirms().isEmpty()) {
       report.setIdentity(reporterId, ++reportCount);
       reportSink.accept(report);
     }
@@ -88,10 +88,12 @@ public final class PollReporter {
   private void addNamedFirms(SessionRecord record, int lane) {
     for (int firm = lane; firm < Limits.MAX_FIRMS; firm += heartbeats.length) {
       // A client that resumes must not keep another host's sequencer from a cancel that is due.
-      if (record.isHeartbeatForFirm(firm)
-          && !record.getDueCancels().containsFirm(firm / heartbeats.length)) {
-        report.getFirms().set(firm);
+      if (record.isHeartbeatForFirm(firm)) {
+        boolean isDue = record.getDueCancels().containsFirm(firm / heartbeats.length);
+        (isDue ? report.getDueFirms() : report.getFirms()).set(firm);
       }
     }
+    // A decision stores its step before its bit.
+    report.setDecisionStep(lane, record.getDueCancels().getFinalStep());
   }
 }

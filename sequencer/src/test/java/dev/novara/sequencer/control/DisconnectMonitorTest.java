@@ -3,6 +3,7 @@ package dev.novara.sequencer.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.book.OrderBook;
+import dev.novara.consensus.messages.PollReport;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
@@ -17,6 +18,7 @@ import dev.novara.sequencer.round.RegistrationGate;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +150,38 @@ final class DisconnectMonitorTest {
 
       assertThat(requestCount).isEqualTo(expectedRequestCount);
       assertThat(book.getLastStep()).isEqualTo(6);
+    }
+  }
+
+  /**
+   * The firm's registration is step 2, and the other host has decided a cancel at the given step.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void pollsBehindADueCancelCountOnlyForALaterRegistration(long decisionStep, boolean isKept) {
+    try (var arena = Arena.ofConfined();
+        var book = new OrderBook(VENUE)) {
+      var registration = new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, 0, 0, 100_000_000);
+      for (ControlStep control : List.of(registration, registration)) {
+        book.apply(control.getHeader(), 0, control.value(), control.getPriceQuantity());
+        book.commit();
+      }
+      var submitter = new ControlSubmitter(book.getControls(), words -> applySteps(book, words));
+      var files = EventFiles.allocate(arena, new EventSettings(1, 1, 64, 8));
+      DisconnectMonitor monitor =
+          createMonitor(files, book, new RegistrationGate(), submitter, 5000);
+      var report = new PollReport();
+      report.reset(7, 10_000_000);
+      report.getDueFirms().set(0);
+      report.setDecisionStep(0, decisionStep);
+
+      for (long millis = 1; millis <= 300 && book.getLastStep() == 2; millis++) {
+        monitor.onPollReport(report);
+        submitter.poll();
+        monitor.poll(millis * 1_000_000, 1, book.getLastStep());
+      }
+
+      assertThat(book.getControls().getDisconnectTimeoutNanos(0) > 0).isEqualTo(isKept);
     }
   }
 

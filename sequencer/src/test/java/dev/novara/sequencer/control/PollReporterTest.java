@@ -34,6 +34,8 @@ class PollReporterTest {
 
   @TempDir private Path directory;
   private final BitSet reportedFirms = new BitSet();
+  private final BitSet reportedDueFirms = new BitSet();
+  private long reportedDecisionStep;
   private EventFiles files;
   private SessionRecordReader reader;
   private SessionRecord record;
@@ -57,6 +59,8 @@ class PollReporterTest {
 
   private void recordReport(PollReport report) {
     reportedFirms.or(report.getFirms());
+    reportedDueFirms.or(report.getDueFirms());
+    reportedDecisionStep = report.getDecisionStep(1);
     reportedSilentNanos = report.getSilentNanos(1);
   }
 
@@ -66,10 +70,12 @@ class PollReporterTest {
   }
 
   @Test
-  void reportsNoFirmWhoseCancelIsDue() {
+  void reportsAFirmWhoseCancelIsDueApart() {
     record.getDueCancels().addFirm(0, 10);
     record.publishHeartbeat(1);
     assertThat(collectReport().stream()).containsExactly(4095);
+    assertThat(reportedDueFirms.stream()).containsExactly(1);
+    assertThat(reportedDecisionStep).isEqualTo(10);
 
     record.getDueCancels().removeFirm(0);
     record.publishHeartbeat(2);
