@@ -37,20 +37,17 @@ class FeedCommandsTest {
       runCommand("order", "--firm=0", "--side=sell", "--price=100", "--quantity=5").assertSuccess();
       runCommand("order", "--firm=1", "--side=buy", "--price=101", "--quantity=7").assertSuccess();
 
-      assertThat(
-              runCommand("tail", "--lane=1", "--from=2", "--to=3").assertSuccess().lines().skip(1))
+      assertThat(runCommand("tail", "--lane=1", "--to=3").assertSuccess().lines().skip(1))
           .map(FeedCommandsTest::removeEpochAndTime)
           .containsExactly(
+              "1,EPOCH,,,,,,,,,,,,,",
               "2,EPOCH,limit,,,sell,100,5,,resting,,,,,",
               "3,EPOCH,limit,1,1,buy,101,7,,resting,5,,,,",
               "3,EPOCH,trade,1,1,sell,100,5,,,,,,,");
-      assertThat(
-              runCommand("tail", "--key-of-firm=3", "--from=2", "--to=3")
-                  .assertSuccess()
-                  .lines()
-                  .skip(1))
+      assertThat(runCommand("tail", "--key-of-firm=3", "--to=3").assertSuccess().lines().skip(1))
           .map(FeedCommandsTest::removeEpochAndTime)
           .containsExactly(
+              "1,EPOCH,,,,,,,,,,,,,",
               "2,EPOCH,limit,,,sell,100,5,,resting,,,,,",
               "3,EPOCH,limit,,,buy,101,2,,resting,,,,,",
               "3,EPOCH,trade,,,sell,100,5,,,,,,,");

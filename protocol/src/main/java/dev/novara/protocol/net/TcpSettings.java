@@ -36,7 +36,7 @@ public record TcpSettings(
 
   /** For a monitor, which receives the statuses and epoch histories of the replicas. */
   public static final TcpSettings MONITOR =
-      new TcpSettings(Set.of(), Network.MAX_FRAME_BYTES, 4 << 10, Limits.REPLICA_COUNT);
+      new TcpSettings(Set.of(), Network.MAX_FRAME_BYTES, 16 << 10, Limits.REPLICA_COUNT);
 
   /** For both ends of the link between an ingress thread and a gateway. */
   public static final TcpSettings INGRESS =
