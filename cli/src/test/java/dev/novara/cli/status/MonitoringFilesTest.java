@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.novara.cli.CommandResult;
+import dev.novara.protocol.ExpectedToFail;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
@@ -21,14 +22,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MonitoringFilesTest {
   @Test
   void eachFaultRaisesExactlyItsCriticalAlerts() {
+    runAlertCases("alert-cases.yml").assertSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(value = "no rule reads a replica's flushed step", failure = "exp: .* got: nil")
+  void twoHungDisksRaiseNoSpareReplica() {
+    runAlertCases("alert-case-hung-disks.yml").assertSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no rule reads the lanes of a standby's host",
+      failure = "exp: .* got: nil")
+  void unservedLaneClientsRaiseACriticalAlert() {
+    runAlertCases("alert-case-unserved-lanes.yml").assertSuccess();
+  }
+
+  private static CommandResult runAlertCases(String fileName) {
     assumeTrue(
         CommandResult.runProcess(new ProcessBuilder("sh", "-c", "command -v promtool")).exitCode()
             == 0,
         "promtool is not installed");
 
-    CommandResult.runProcess(
-            new ProcessBuilder("promtool", "test", "rules", "src/test/resources/alert-cases.yml"))
-        .assertSuccess();
+    return CommandResult.runProcess(
+        new ProcessBuilder("promtool", "test", "rules", "src/test/resources/" + fileName));
   }
 
   @ParameterizedTest

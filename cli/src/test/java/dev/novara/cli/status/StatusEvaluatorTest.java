@@ -12,6 +12,7 @@ import dev.novara.consensus.codec.Stall;
 import dev.novara.consensus.session.ClusterObserver.ReplicaFault;
 import dev.novara.consensus.session.ClusterObserver.Report;
 import dev.novara.consensus.session.ClusterObserver.View;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import java.util.ArrayDeque;
@@ -341,6 +342,52 @@ class StatusEvaluatorTest {
     putProcess(Role.GATEWAY, 0, ProcessState.RUNNING, Map.of("fix_lanes_without_feed", 2L));
 
     assertThat(evaluateStatus().problems()).singleElement().asString().contains("has no feed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the leader's count of gateways is not compared with the count of members",
+      failure = "expected: DEGRADED but was: HEALTHY")
+  void gatewayThatTheLeaderHasLostIsAProblem() {
+    putProcess(
+        Role.SEQUENCER,
+        0,
+        ProcessState.RUNNING,
+        Map.of(
+            "active", 1L, "epoch", 7L, "synced_replicas", 5L, "ingress_gateways{shard=\"0\"}", 1L));
+    // The probe of a lost host gives REMOTE too.
+    putProcess(Role.GATEWAY, 0, ProcessState.REMOTE, Map.of());
+    putProcess(Role.GATEWAY, 1, ProcessState.REMOTE, Map.of());
+
+    assertThat(evaluateStatus().health()).isEqualTo(Health.DEGRADED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "neither a standby's readiness nor its count of replicas is read",
+      failure = "expected: DEGRADED but was: HEALTHY")
+  void standbyThatReachesNoQuorumIsAProblem() {
+    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
+    putProcess(Role.SEQUENCER, 1, ProcessState.REMOTE, Map.of());
+    Report leader = createReport(SequencerState.ACTIVE, Stall.NONE, 1, 5);
+    Report standby = createReport(SequencerState.WAITING, Stall.NONE, 1, 2);
+
+    assertThat(evaluateStatus(new View(5, Map.of(), Map.of(0, leader, 1, standby))).health())
+        .isEqualTo(Health.DEGRADED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a replica's flushed step is compared", failure = "lagging replicas")
+  void replicaThatDoesNotApplyTheFinalStepsIsLagging() {
+    var status =
+        new ReplicaStatus(ReplicaState.SYNCED, true, false, 7, 1_000, 1_000, 6, 1, 1, 0, 0);
+    assertThat(status.appliedStep()).isEqualTo(6);
+    results.set(4, new StatusResult(4, status, ""));
+    var answers = new ArrayDeque<List<StatusResult>>(List.of(results, results));
+
+    assertThat(StatusReader.findLaggingReplicas(results, 1_000, answers::poll))
+        .as("lagging replicas")
+        .containsExactly(4);
   }
 
   private ClusterStatus evaluateStatus() {

@@ -39,6 +39,7 @@ import org.agrona.CloseHelper;
 /** Makes connections on other threads, so that no lookup or handshake delays the polling one. */
 public final class GatewayConnector {
   private static final long TIMEOUT_SECONDS = 10;
+  private static final long QUERY_DELAY_MILLIS = 250;
 
   private interface Exchange<T> {
     T run(SocketChannel socket, GatewayConnection connection) throws IOException;
@@ -64,17 +65,36 @@ public final class GatewayConnector {
   }
 
   /**
-   * Blocks until a gateway has returned a page of the firm's open orders.
+   * Blocks until a gateway has returned a page of the firm's open orders. It starts at the gateway
+   * that answered last, and also asks the next one after a failure or {@link #QUERY_DELAY_MILLIS}.
    *
-   * @throws FeedException as for an outage; the next call asks the next gateway
+   * @throws FeedException as for an outage, if every gateway has failed
    */
   public OpenOrders queryOrders(long afterOrderId, long minStep) {
-    try {
-      return startOrderQuery(queryGatewayIndex, afterOrderId, minStep).join();
-    } catch (CompletionException exception) {
-      queryGatewayIndex = (queryGatewayIndex + 1) % config.gateways().size();
-      throw new FeedException("cannot query the open orders: " + exception.getCause(), true);
+    record Answer(int gatewayIndex, OpenOrders orders) {}
+    var answer = new CompletableFuture<Answer>();
+    List<CompletableFuture<?>> queries = new ArrayList<>();
+    while (queries.size() < config.gateways().size() && !answer.isDone()) {
+      int index = (queryGatewayIndex + queries.size()) % config.gateways().size();
+      queries.add(
+          startOrderQuery(index, afterOrderId, minStep)
+              .thenAccept(orders -> answer.complete(new Answer(index, orders))));
+      CompletableFuture.anyOf(answer, queries.getLast())
+          .handle((_, _) -> true)
+          .completeOnTimeout(false, QUERY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
     }
+    try {
+      CompletableFuture.anyOf(
+              answer, CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new)))
+          .join();
+    } catch (CompletionException exception) {
+      if (!answer.isDone()) {
+        throw new FeedException("cannot query the open orders: " + exception.getCause(), true);
+      }
+    }
+    queryGatewayIndex = answer.join().gatewayIndex();
+    return answer.join().orders();
   }
 
   private CompletableFuture<OpenOrders> startOrderQuery(

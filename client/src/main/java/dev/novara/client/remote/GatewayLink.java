@@ -45,6 +45,13 @@ final class GatewayLink {
   private boolean isProbePending;
   private long probeNanos;
 
+  /** Whether the first Bind of an attempt has had neither its challenge nor another answer. */
+  private boolean isBindPending;
+
+  private long bindNanos;
+  private long lastSampleNanos;
+  private long roundTripNanos;
+
   GatewayLink(
       String name,
       Supplier<CompletableFuture<GatewayConnection>> connector,
@@ -93,6 +100,30 @@ final class GatewayLink {
     return isProbePending ? nowNanos - probeNanos : 0;
   }
 
+  /** Returns the shorter of the last two round trips of a Bind, so that one pause has no effect. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** A Bind is measured, because it has exactly one answer, and a heartbeat has none of its own. */
+  void startRoundTrip(long nowNanos) {
+    isBindPending = true;
+    bindNanos = nowNanos;
+  }
+
+  void endRoundTrip(long nowNanos) {
+    if (isBindPending) {
+      isBindPending = false;
+      roundTripNanos = Math.min(lastSampleNanos, nowNanos - bindNanos);
+      lastSampleNanos = nowNanos - bindNanos;
+    }
+  }
+
+  /** A Bound follows the replay, so it shows no round trip. */
+  void cancelRoundTrip() {
+    isBindPending = false;
+  }
+
   /** Connects, and serves a connection that has no bind. */
   void pollStandby(long nowNanos) {
     GatewayConnection current = connection;
@@ -107,7 +138,10 @@ final class GatewayLink {
           if (reader.getTemplateId() == LogoutDecoder.TEMPLATE_ID) {
             throw LogoutException.decode(reader);
           }
-          isUnbinding &= reader.getTemplateId() != UnboundDecoder.TEMPLATE_ID;
+          if (reader.getTemplateId() == UnboundDecoder.TEMPLATE_ID) {
+            isUnbinding = false;
+            endRoundTrip(nowNanos);
+          }
         }
       } while (read(current, nowNanos));
       appendStandbyHeartbeat(current, nowNanos);
@@ -212,6 +246,7 @@ final class GatewayLink {
     attempt = null;
     connection = null;
     key = null;
+    isBindPending = false;
   }
 
   private void pollAttempt(long nowNanos) {
@@ -228,6 +263,8 @@ final class GatewayLink {
       return;
     }
     connection = attempt.resultNow();
+    // A first sample can be that of a cold gateway, so it counts for one finality bound at most.
+    lastSampleNanos = Math.max(lastSampleNanos, connection.finalityBoundNanos());
     attempt = null;
     isRefused = false;
     isUnbinding = false;

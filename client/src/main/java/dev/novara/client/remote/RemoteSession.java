@@ -40,7 +40,10 @@ public final class RemoteSession {
 
   private static final long STANDBY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** A gateway that answers no heartbeat for this many finality bounds is abandoned. */
+  /**
+   * A gateway that answers no heartbeat for a round trip and this many finality bounds is
+   * abandoned.
+   */
   private static final int SILENCE_BOUND_COUNT = 2;
 
   private final int firm;
@@ -253,6 +256,7 @@ public final class RemoteSession {
       if (candidate != null && links[index].isAvailable()) {
         linkIndex = index;
         sendBind(candidate, 0, nowNanos);
+        links[index].startRoundTrip(nowNanos);
         connection = candidate;
         finalityBoundNanos = candidate.finalityBoundNanos();
         if (selector != null) {
@@ -295,7 +299,8 @@ public final class RemoteSession {
   private void checkGateway(GatewayConnection current, GatewayLink link, long nowNanos)
       throws IOException {
     link.checkSilence(nowNanos);
-    if (link.getSilenceNanos(nowNanos) > SILENCE_BOUND_COUNT * finalityBoundNanos
+    if (link.getSilenceNanos(nowNanos) - link.getRoundTripNanos()
+            > SILENCE_BOUND_COUNT * finalityBoundNanos
         && hasOtherLink(link)) {
       link.startUnbind(current, "no answer to a heartbeat");
       endBind(true, nowNanos);
@@ -369,6 +374,7 @@ public final class RemoteSession {
         checkBound(false);
         BoundDecoder bound = reader.decode(new BoundDecoder());
         dispatcher.onBound(bound.epoch(), bound.fenceStep());
+        links[linkIndex].cancelRoundTrip();
         isBound = true;
         bindFailureCount = 0;
       }
@@ -383,6 +389,7 @@ public final class RemoteSession {
 
   private void handleUnbound(GatewayConnection current, UnboundDecoder message, long nowNanos)
       throws ProtocolException {
+    links[linkIndex].endRoundTrip(nowNanos);
     UnboundCause cause;
     try {
       cause = message.cause();

@@ -31,6 +31,9 @@ public final class TlsStream implements ByteStream {
   /** Holds the unwritten records between its position and its limit. */
   private final ByteBuffer output;
 
+  /** The count of key updates whose answers wait in the engine, because the socket is full. */
+  private int pendingUpdateCount;
+
   private TlsStream(SocketChannel socket, SSLEngine engine) {
     this.socket = socket;
     this.engine = engine;
@@ -123,6 +126,13 @@ public final class TlsStream implements ByteStream {
           throw new SSLException(
               "over " + MAX_EMPTY_RECORD_COUNT + " TLS records of one read have no data");
         }
+        if (engine.getHandshakeStatus() == NEED_WRAP
+            && ++pendingUpdateCount > MAX_EMPTY_RECORD_COUNT) {
+          throw new SSLException(
+              "the peer requests over "
+                  + MAX_EMPTY_RECORD_COUNT
+                  + " key updates, but does not read");
+        }
         if (engine.getHandshakeStatus() != NOT_HANDSHAKING
             && engine.getSession().getProtocol().equals("TLSv1.2")) {
           throw new SSLException("TLS renegotiation is not supported");
@@ -145,7 +155,8 @@ public final class TlsStream implements ByteStream {
         wrapRecord(noBytes);
         flushOutput();
       } else {
-        throw new SSLException("the peer requests a key update, but does not read");
+        // The engine sends the answer to a key update before the next data (RFC 8446, 4.6.3).
+        return true;
       }
     }
   }
@@ -170,6 +181,9 @@ public final class TlsStream implements ByteStream {
   private void wrapRecord(ByteBuffer source) throws IOException {
     SSLEngineResult result = engine.wrap(source, output.clear());
     output.flip();
+    if (engine.getHandshakeStatus() != NEED_WRAP) {
+      pendingUpdateCount = 0;
+    }
     if (result.getStatus() != SSLEngineResult.Status.OK
         || (source.hasRemaining() && result.bytesProduced() == 0)) {
       throw new SSLException("cannot encrypt a TLS record: " + result.getStatus());

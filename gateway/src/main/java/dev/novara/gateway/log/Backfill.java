@@ -16,7 +16,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  * position share. A replica derives old records from a snapshot, so a pass is expensive.
  */
 final class Backfill implements AutoCloseable {
-  /** After it has waited this long in all for slow clients, a shared pass goes on without them. */
+  /**
+   * After it has waited this long in all for slow clients, a contended pass goes on without them.
+   */
   static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final FirmFeed feed;
@@ -46,11 +48,12 @@ final class Backfill implements AutoCloseable {
    * Returns a work count.
    *
    * @param needsBackfill is false for a replay that can leave
+   * @param hasWaiter whether a replay has found no pass, so that this one must not stay blocked
    */
-  int poll(long elapsedNanos, Predicate<Replay> needsBackfill) {
+  int poll(long elapsedNanos, Predicate<Replay> needsBackfill, boolean hasWaiter) {
     removeReplays(needsBackfill.negate());
     long blockedCount = replaysByFirm.values().stream().filter(Backfill::isBlocked).count();
-    if (blockedCount == replaysByFirm.size()) {
+    if (isEmpty() || (blockedCount == replaysByFirm.size() && !hasWaiter)) {
       return 0;
     }
     if (blockedCount > 0) {
@@ -71,11 +74,22 @@ final class Backfill implements AutoCloseable {
       return workCount;
     } catch (FeedException exception) {
       // The steps of the other replays may exist.
-      failReplays(feed.completeStep + 1, Replay.Status.FAILED, exception);
+      failReplays(
+          feed.completeStep + 1,
+          exception.isOutage() ? Replay.Status.STALLED : Replay.Status.FAILED,
+          exception);
     } catch (HistoryDivergedException exception) {
       failReplays(Long.MAX_VALUE, Replay.Status.STALLED, exception);
     }
     return 1;
+  }
+
+  /** Ends the replays if no replica serves this pass, so that their clients change gateway. */
+  void failIfUnserved() {
+    if (feed.isUnserved()) {
+      replaysByFirm.values().forEach(replay -> replay.fail(Replay.Status.STALLED, ""));
+      removeReplays(_ -> true);
+    }
   }
 
   @Override

@@ -45,6 +45,11 @@ final class FirmFeed implements FeedListener, AutoCloseable {
     client.subscribe(firstStep, FeedFilter.OWN_LANE, FeedClient.ANY_INCARNATION);
   }
 
+  /** Returns whether every replica has failed since one last served this feed. */
+  boolean isUnserved() {
+    return client.getFailureCount() >= Limits.REPLICA_COUNT;
+  }
+
   @Override
   public void onStep(FeedStep step) {
     lastStep = step.getStep();

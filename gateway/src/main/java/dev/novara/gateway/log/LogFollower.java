@@ -107,7 +107,7 @@ public final class LogFollower implements Agent {
       FirmIndex currentIndex = index;
       if (currentIndex != null) {
         replays.forEach(replay -> advanceReplay(replay, current, currentIndex));
-        workCount += pollBackfills(currentIndex, elapsedNanos);
+        workCount += pollBackfills(current, currentIndex, elapsedNanos);
       }
       return workCount;
     } catch (FeedException | HistoryDivergedException exception) {
@@ -212,18 +212,26 @@ public final class LogFollower implements Agent {
     }
   }
 
-  private int pollBackfills(FirmIndex currentIndex, long elapsedNanos) {
+  private int pollBackfills(FirmFeed current, FirmIndex currentIndex, long elapsedNanos) {
     if (replays.isEmpty() && backfills.isEmpty()) {
       return 0;
     }
-    replays.stream()
-        .filter(replay -> replay.isFirstOrderStepKnown && !replay.isInBackfill)
-        .filter(replay -> replay.hasCapacity() && needsBackfill(replay, currentIndex))
-        .sorted(Comparator.comparingLong(replay -> replay.nextStep))
-        .forEach(this::assignBackfill);
+    List<Replay> waiters =
+        replays.stream()
+            .filter(replay -> replay.isFirstOrderStepKnown && !replay.isInBackfill)
+            .filter(replay -> replay.hasCapacity() && needsBackfill(replay, currentIndex))
+            .sorted(Comparator.comparingLong(replay -> replay.nextStep))
+            .toList();
+    waiters.forEach(this::assignBackfill);
+    boolean hasWaiter = waiters.stream().anyMatch(replay -> !replay.isInBackfill);
     int workCount = 0;
     for (Backfill backfill : List.copyOf(backfills)) {
-      workCount += backfill.poll(elapsedNanos, replay -> needsBackfill(replay, currentIndex));
+      workCount +=
+          backfill.poll(elapsedNanos, replay -> needsBackfill(replay, currentIndex), hasWaiter);
+      // While the live feed is served, a pass's failures are refusals, which end it by themselves.
+      if (current.isUnserved()) {
+        backfill.failIfUnserved();
+      }
       if (backfill.isEmpty()) {
         backfill.close();
         backfills.remove(backfill);

@@ -36,6 +36,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
@@ -178,14 +179,21 @@ public final class TlsFiles {
   private static X509Certificate createCertificate(KeyPair keys, List<GeneralName> hostNames)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     Instant start = Instant.now().minus(Duration.ofDays(1));
+    var serialNumber = new BigInteger(64, new SecureRandom());
     var builder =
         new JcaX509v3CertificateBuilder(
                 GENERATED_NAME,
-                new BigInteger(64, new SecureRandom()),
+                serialNumber,
                 Date.from(start),
                 Date.from(start.plus(VALIDITY)),
                 GENERATED_NAME,
                 keys.getPublic())
+            // OpenSSL needs it to select among trusted certificates with the same subject and key.
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new AuthorityKeyIdentifier(
+                    new GeneralNames(new GeneralName(GENERATED_NAME)), serialNumber))
             .addExtension(
                 Extension.subjectAlternativeName,
                 false,

@@ -10,6 +10,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
+import dev.novara.protocol.net.Network;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The production sessions and log follower of one gateway, on the models and a manual clock. */
@@ -29,6 +31,9 @@ final class SimulatedGateway implements Venue {
   final Queue<Runnable> down = new ArrayDeque<>();
   boolean hasSequencer = true;
   int liveMarkCount;
+
+  /** It is applied to the network of the live feed, and then to that of each pass. */
+  UnaryOperator<Network> networkWrapper = UnaryOperator.identity();
 
   private final ModelLog log;
   private final ModelSequencer sequencer;
@@ -48,7 +53,7 @@ final class SimulatedGateway implements Venue {
         new LogFollower(
             listener ->
                 new FeedClient(
-                    log.createNetwork(),
+                    networkWrapper.apply(log.createNetwork()),
                     log.clock,
                     addresses,
                     0,

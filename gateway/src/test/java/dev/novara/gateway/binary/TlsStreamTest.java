@@ -8,6 +8,7 @@ import dev.novara.gateway.transport.TlsFiles;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
@@ -61,6 +62,49 @@ final class TlsStreamTest {
         stream.write(ByteBuffer.wrap(new byte[] {7}));
         assertThat(client.getInputStream().read()).isEqualTo(7);
         stream.close();
+      }
+    }
+  }
+
+  @Test
+  void answersKeyUpdatesAfterThePeerHasReadItsBacklog(@TempDir Path directory) throws Exception {
+    SSLEngine engine = TlsFiles.loadContext(directory, "127.0.0.1").createSSLEngine();
+    engine.setUseClientMode(false);
+    byte[] sent = new byte[4 << 20];
+    new Random(1).nextBytes(sent);
+    try (var executor = Executors.newSingleThreadExecutor();
+        var server = ServerSocketChannel.open();
+        var socket = SocketChannel.open()) {
+      server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      socket.setOption(StandardSocketOptions.SO_RCVBUF, 64 << 10).connect(server.getLocalAddress());
+      var client =
+          (SSLSocket)
+              createClientContext(directory)
+                  .getSocketFactory()
+                  .createSocket(socket.socket(), "127.0.0.1", 0, true);
+      try (SocketChannel peer = server.accept()) {
+        peer.setOption(StandardSocketOptions.SO_SNDBUF, 64 << 10);
+        var accepted = executor.submit(() -> TlsStream.runHandshake(peer, engine));
+        client.startHandshake();
+        TlsStream stream = accepted.get();
+        peer.configureBlocking(false);
+        ByteBuffer source = ByteBuffer.wrap(sent);
+
+        for (int count = 0; count < 8; count++) {
+          assertThat(stream.write(source)).isFalse();
+          client.startHandshake();
+          client.getOutputStream().write(count);
+          ByteBuffer part = ByteBuffer.allocate(ByteStream.MIN_READ_BYTES);
+          while (part.position() == 0) {
+            stream.read(part);
+          }
+          assertThat(part.get(0)).isEqualTo((byte) count);
+        }
+
+        peer.configureBlocking(true);
+        var written = executor.submit(() -> stream.write(source));
+        assertThat(client.getInputStream().readNBytes(sent.length)).isEqualTo(sent);
+        assertThat(written.get()).isTrue();
       }
     }
   }

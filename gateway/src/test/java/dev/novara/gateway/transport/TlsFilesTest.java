@@ -3,6 +3,7 @@ package dev.novara.gateway.transport;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,31 @@ final class TlsFilesTest {
     TlsFiles.loadContext(directory, "gw0.example", "gw1.example", "gw2.example");
 
     assertThat(readCertificate(directory)).isEqualTo(first);
+  }
+
+  @Test
+  void opensslTrustsTheFormerAndTheReissuedCertificateFromOneFile(@TempDir Path directory)
+      throws Exception {
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", "command -v openssl").start().waitFor() == 0,
+        "openssl is not installed");
+    TlsFiles.loadContext(directory, "old.example");
+    Path former = Files.copy(directory.resolve("tls.crt"), directory.resolve("former.crt"));
+    TlsFiles.loadContext(directory, "new.example");
+    Path reissued = directory.resolve("tls.crt");
+    Files.writeString(
+        directory.resolve("trusted.crt"), Files.readString(former) + Files.readString(reissued));
+
+    Process openssl =
+        new ProcessBuilder("openssl", "verify", "-CAfile", "trusted.crt", "former.crt", "tls.crt")
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(openssl.getInputStream().readAllBytes())
+        .asString()
+        .contains("former.crt: OK", "tls.crt: OK");
+    assertThat(openssl.waitFor()).isZero();
   }
 
   private static X509Certificate readCertificate(Path directory) throws Exception {

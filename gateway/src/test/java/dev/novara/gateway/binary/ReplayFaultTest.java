@@ -1,0 +1,154 @@
+package dev.novara.gateway.binary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.client.ConnectionState;
+import dev.novara.gateway.log.Replay;
+import dev.novara.protocol.ExpectedToFail;
+import dev.novara.protocol.feed.FeedError;
+import dev.novara.protocol.feed.FeedMessages;
+import dev.novara.protocol.net.ForwardingNetwork;
+import dev.novara.protocol.net.Network;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** Replays of steps that a gateway has to read from a replica. The client starts at gateway 1. */
+final class ReplayFaultTest {
+  private final BinarySimulation subject = new BinarySimulation(1);
+  private final ModelLog log = subject.log;
+  private final SimulatedGateway gateway = subject.gateways[1];
+  private int networkCount;
+
+  @Test
+  void clientWaitsForAnUnavailableArchive() {
+    appendFinalOrders(1);
+    log.firstStoredStep = 2;
+    for (SimulatedGateway each : subject.gateways) {
+      each.networkWrapper = ReplayFaultTest::reportArchiveOutage;
+    }
+    subject.runUntil(() -> subject.client.getLastFailure().contains("NO_REPLICA"));
+
+    log.firstStoredStep = 1;
+    subject.checkHistory();
+  }
+
+  @Test
+  void clientLeavesAGatewayThatLosesTheReplicasDuringAReplay() {
+    appendFinalOrders(1);
+    gateway.networkWrapper =
+        network -> {
+          networkCount++;
+          // The partition begins with the pass, when the live feed has passed the fence.
+          return dropInput(network, () -> networkCount > 1);
+        };
+    subject.runUntil(() -> networkCount > 1);
+
+    subject.runUntilSettled();
+    assertThat(subject.client.getGatewayIndex()).isZero();
+    assertThat(subject.client.getLastFailure()).contains("NO_REPLICA");
+  }
+
+  @Test
+  void blockedPassesDoNotDelayAnEarlierReplay() {
+    // Each pass of the firm is blocked by more events than a replay queues.
+    appendFinalOrders(10);
+    log.appendOrder(0, 1, 50_000);
+    appendFinalOrders(1);
+    long fenceStep = log.lastStep;
+    subject.runUntilSettled();
+    for (int resumeStep = 9; resumeStep > 5; resumeStep--) {
+      gateway.startReplay(new Replay(ModelLog.FIRM, resumeStep, 1, fenceStep));
+      runTicks(500);
+    }
+
+    var replay = new Replay(3, 1, 1, fenceStep);
+    gateway.startReplay(replay);
+
+    subject.runUntil(
+        () -> {
+          Replay.Chunk chunk = replay.pollChunk();
+          return chunk != null && chunk.status() == Replay.Status.COMPLETE;
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the held events overflow during the replay, and the next bind starts a new pass",
+      failure = "EVENTS_LOST.*expected: CONNECTED but was: RECOVERING")
+  void makerThatIsBeingFilledFinishesItsBind() {
+    appendFinalOrders(1);
+    gateway.networkWrapper =
+        network -> {
+          // A replica needs 0.4 s from its snapshot to the first step of a pass.
+          long readyNanos = log.clock.nanoTime() + (networkCount++ == 0 ? 0 : 400_000_000);
+          return dropInput(network, () -> log.clock.nanoTime() < readyNanos);
+        };
+
+    for (int tick = 0; tick < 4000; tick++) {
+      log.appendOrder(0, 1, 50);
+      subject.tick();
+    }
+
+    assertThat(subject.client.getConnectionState())
+        .as(subject.client.getLastFailure())
+        .isEqualTo(ConnectionState.CONNECTED);
+  }
+
+  private void appendFinalOrders(int count) {
+    for (int index = 0; index < count; index++) {
+      log.finalStep = log.appendOrder(0, 1, 1);
+    }
+  }
+
+  private void runTicks(int count) {
+    for (int tick = 0; tick < count; tick++) {
+      subject.tick();
+    }
+  }
+
+  private static Network dropInput(Network network, BooleanSupplier isDropping) {
+    return new ForwardingNetwork(network) {
+      @Override
+      public int poll(Handler handler, long timeoutNanos) {
+        return isDropping.getAsBoolean() ? 0 : super.poll(handler, timeoutNanos);
+      }
+    };
+  }
+
+  /** Replaces each error of the replica with ARCHIVE_UNAVAILABLE. */
+  private static Network reportArchiveOutage(Network network) {
+    return new ForwardingNetwork(network) {
+      @Override
+      public int poll(Handler handler, long timeoutNanos) {
+        return super.poll(new ArchiveErrorHandler(handler), timeoutNanos);
+      }
+    };
+  }
+
+  private record ArchiveErrorHandler(Network.Handler target) implements Network.Handler {
+    @Override
+    public void onConnected(Network.Connection connection) {
+      target.onConnected(connection);
+    }
+
+    @Override
+    public void onFrame(
+        Network.Connection connection, DirectBuffer buffer, int offset, int length) {
+      if (FeedMessages.decodeType(buffer, offset, length) == FeedMessages.ERROR) {
+        FeedMessages.putHeader(
+            new UnsafeBuffer(buffer, offset, length),
+            FeedMessages.ERROR,
+            FeedMessages.encodeEnum(FeedError.ARCHIVE_UNAVAILABLE),
+            FeedMessages.getRequestId(buffer, offset));
+      }
+      target.onFrame(connection, buffer, offset, length);
+    }
+
+    @Override
+    public void onClosed(Network.Connection connection, boolean isRefused) {
+      target.onClosed(connection, isRefused);
+    }
+  }
+}
