@@ -72,7 +72,8 @@ final class BinaryAcceptor implements AutoCloseable {
 
   /** Starts to pass connections to {@code handler}, on any thread. */
   void start(Consumer<Login> handler) {
-    listener.start("binary-acceptor", (socket, _) -> logOn(socket, handler), this::checkPasswords);
+    listener.start(
+        "binary-acceptor", (socket, _, _) -> logOn(socket, handler), this::checkPasswords);
   }
 
   boolean hasLogins() {

@@ -26,6 +26,7 @@ public final class CommandHandler {
   private final int firm;
   private final OrderTable orders;
   private final PendingRequests pendingRequests;
+  private final TickSizes tickSizes;
   private final Reports reports;
   private final Consumer<Message> reportSink;
 
@@ -33,11 +34,13 @@ public final class CommandHandler {
       int firm,
       OrderTable orders,
       PendingRequests pendingRequests,
+      TickSizes tickSizes,
       Reports reports,
       Consumer<Message> reportSink) {
     this.firm = firm;
     this.orders = orders;
     this.pendingRequests = pendingRequests;
+    this.tickSizes = tickSizes;
     this.reports = reports;
     this.reportSink = reportSink;
   }
@@ -58,7 +61,9 @@ public final class CommandHandler {
       return false;
     }
     Order order = findOrder(command.clOrdId());
-    if (command.kind() == Kind.NEW && order != null && order.contradicts(command)) {
+    if (command.kind() == Kind.NEW
+        && order != null
+        && order.contradicts(command, tickSizes.convertPrice(order))) {
       // It is another order, which has never arrived, so OrdStatus Rejected is true.
       Rejection rejection = Rejection.create(AMBIGUOUS_ID_TEXT, OrdRejReason.DUPLICATE_ORDER);
       sendReject(command, null, rejection, createStamp());
@@ -160,7 +165,9 @@ public final class CommandHandler {
     return target != null
         && target.orderId == order.orderId
         && command.side() == order.side
-        && (command.kind() == Kind.CANCEL ? order.isCanceled : order.hasTerms(command));
+        && (command.kind() == Kind.CANCEL
+            ? order.isCanceled
+            : order.hasTerms(command, tickSizes.convertPrice(order)));
   }
 
   private boolean isDuplicate(Command command) {

@@ -296,11 +296,9 @@ public final class CommandParser {
   private int parseUnitCount(int tag, String name, BigDecimal unit, int orderReason) {
     String text = getText(tag, "");
     BigDecimal value = DECIMAL.matcher(text).matches() ? new BigDecimal(text) : BigDecimal.ZERO;
-    BigDecimal count = value.divideToIntegralValue(unit);
-    if (count.signum() > 0
-        && count.compareTo(MAX_UNIT_COUNT) <= 0
-        && count.multiply(unit).compareTo(value) == 0) {
-      return count.intValueExact();
+    int count = countUnits(value, unit);
+    if (count != 0) {
+      return count;
     }
     reject(
         "invalid_%s(%d) must be a positive multiple of %s, up to %s"
@@ -308,6 +306,16 @@ public final class CommandParser {
                 name, tag, unit.toPlainString(), unit.multiply(MAX_UNIT_COUNT).toPlainString()),
         orderReason);
     return 0;
+  }
+
+  /** Returns {@code value} divided by {@code unit}, or 0 if that is not a positive int. */
+  static int countUnits(BigDecimal value, BigDecimal unit) {
+    BigDecimal count = value.divideToIntegralValue(unit);
+    return count.signum() > 0
+            && count.compareTo(MAX_UNIT_COUNT) <= 0
+            && count.multiply(unit).compareTo(value) == 0
+        ? count.intValueExact()
+        : 0;
   }
 
   private String getText(int tag, String defaultText) {

@@ -140,9 +140,17 @@ public final class Order {
         : value == timeInForce;
   }
 
-  /** {@code command} is a new order or a replacement. */
-  boolean hasTerms(Command command) {
-    return price == command.price()
+  /**
+   * @param command a new order or a replacement
+   * @param convertedPrice the result of {@link TickSizes#convertPrice}
+   */
+  boolean hasTerms(Command command, int convertedPrice) {
+    // A price of 0 also stands for every price that the current tick size cannot represent.
+    return (convertedPrice != 0 || price == 0) && mayHaveTerms(command, convertedPrice);
+  }
+
+  private boolean mayHaveTerms(Command command, int convertedPrice) {
+    return convertedPrice == command.price()
         && quantity == command.quantity()
         && (command.account().isEmpty() || account.equals(command.account()))
         && (command.kind() == Command.Kind.REPLACE
@@ -150,9 +158,9 @@ public final class Order {
   }
 
   /** Returns whether the new order {@code command} cannot be the one that entered this order. */
-  boolean contradicts(Command command) {
+  boolean contradicts(Command command, int convertedPrice) {
     boolean hasFirstTerms = clOrdId.equals(command.clOrdId()) && !isReducedByLaneClient;
-    return side != command.side() || (hasFirstTerms && !hasTerms(command));
+    return side != command.side() || (hasFirstTerms && !mayHaveTerms(command, convertedPrice));
   }
 
   boolean isDone() {

@@ -109,6 +109,17 @@ public final class TickSizes {
         : getLoggedInstrument(size);
   }
 
+  /**
+   * Returns the price of the FIX {@code order} in ticks of the current size, or 0 if that size
+   * cannot represent it.
+   */
+  int convertPrice(Order order) {
+    BigDecimal orderSize =
+        (order.orderId == 0 ? instrument : getStoredInstrument(order.orderId)).tickSize();
+    return CommandParser.countUnits(
+        orderSize.multiply(BigDecimal.valueOf(order.price)), instrument.tickSize());
+  }
+
   private boolean isSizeChanging() {
     return instrument.tickSize().compareTo(configuredInstrument.tickSize()) != 0;
   }

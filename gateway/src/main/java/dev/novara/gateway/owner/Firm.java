@@ -110,7 +110,8 @@ public final class Firm implements SessionListener {
             order -> tickSizes.getInstrument(getAppliedStep(), order),
             utcClock,
             venue.getOwnerId());
-    commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
+    commands =
+        new CommandHandler(firm, orders, pendingRequests, tickSizes, reports, session::sendReport);
     upgradedOrders = new UpgradedOrders(store, orders, sessionStore, commands::submitCancel);
     results =
         new ResultHandler(

@@ -157,9 +157,8 @@ public final class FixAcceptor implements AutoCloseable {
     logins.put(connection, new Login(logon, password, handler));
   }
 
-  private void serveSocket(SocketChannel channel, Future<?> logonTimeout)
+  private void serveSocket(SocketChannel channel, long acceptNanos, Future<?> logonTimeout)
       throws IOException, InterruptedException {
-    long acceptNanos = System.nanoTime();
     SSLEngine engine = tlsContext.createSSLEngine();
     engine.setUseClientMode(false);
     TlsStream stream = TlsStream.runHandshake(channel, engine, "TLSv1.3", "TLSv1.2");

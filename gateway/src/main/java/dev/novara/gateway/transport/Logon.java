@@ -13,7 +13,7 @@ import quickfix.field.TargetCompID;
 /**
  * The first message of a connection. {@code message} is without the password.
  *
- * @param acceptNanos when the gateway accepted the connection, which precedes the firm's sending
+ * @param acceptNanos when the connection was made, which precedes the firm's sending
  */
 public record Logon(
     Message message,

@@ -8,6 +8,9 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.SocketAddress;
+import java.nio.channels.ClosedSelectorException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -22,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLException;
 import org.agrona.CloseHelper;
+import org.agrona.concurrent.NanoClock;
 
 /** A listening port that limits the count and the age of connections that have not logged on. */
 public final class LogonListener implements AutoCloseable {
@@ -29,17 +33,29 @@ public final class LogonListener implements AutoCloseable {
   private static final int MAX_UNAUTHENTICATED_COUNT = 4096;
   private static final Duration LOGON_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_WARNINGS_PER_SECOND = 20;
+  private static final Duration SELECT_TIMEOUT = Duration.ofMillis(100);
+
+  /** A backlog that was empty this recently has not delayed a connection significantly. */
+  private static final Duration MAX_BACKLOG_DELAY = Duration.ofMillis(300);
 
   public interface Handler {
     /**
      * Runs on a virtual thread. The blocking {@code socket} is closed afterwards, and by {@code
      * logonTimeout}, unless {@link #keepOpen} was called.
+     *
+     * @param acceptNanos when the connection was made, or a lower bound of that time if it can have
+     *     waited in the backlog
      */
-    void serveSocket(SocketChannel socket, Future<?> logonTimeout)
+    void serveSocket(SocketChannel socket, long acceptNanos, Future<?> logonTimeout)
         throws IOException, InterruptedException;
   }
 
   private final ServerSocketChannel serverSocket;
+  private final Selector selector;
+  private final NanoClock clock;
+
+  /** Every connection in the backlog was made after this time. */
+  private long emptyBacklogNanos;
 
   /** It leaves most file descriptors to the sessions, the store and the lanes. */
   private final long maxUnauthenticatedCount =
@@ -58,9 +74,17 @@ public final class LogonListener implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor();
 
   public LogonListener(InetSocketAddress address) {
+    this(address, System::nanoTime);
+  }
+
+  LogonListener(InetSocketAddress address, NanoClock clock) {
+    this.clock = clock;
+    emptyBacklogNanos = clock.nanoTime();
     try {
       serverSocket = ServerSocketChannel.open();
       serverSocket.socket().bind(address, MAX_UNAUTHENTICATED_COUNT);
+      selector = Selector.open();
+      serverSocket.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
     } catch (IOException exception) {
       throw IoErrors.createException("cannot listen on " + address, exception);
     }
@@ -104,6 +128,8 @@ public final class LogonListener implements AutoCloseable {
   @Override
   public void close() {
     CloseHelper.quietClose(serverSocket);
+    // The port stays bound until the selector has deregistered it.
+    CloseHelper.quietClose(selector);
     timer.shutdownNow();
     passwordTimer.shutdownNow();
   }
@@ -122,10 +148,8 @@ public final class LogonListener implements AutoCloseable {
   private void acceptConnections(Handler handler) {
     while (serverSocket.isOpen()) {
       try {
-        SocketChannel socket = serverSocket.accept();
-        addUnauthenticatedSocket(socket);
-        Thread.startVirtualThread(() -> serveSocket(socket, handler));
-      } catch (IOException exception) {
+        pollBacklog(handler);
+      } catch (IOException | ClosedSelectorException exception) {
         if (serverSocket.isOpen()) {
           LOGGER.log(Level.WARNING, "cannot accept a connection: " + exception.getMessage());
           LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
@@ -134,10 +158,28 @@ public final class LogonListener implements AutoCloseable {
     }
   }
 
-  private void serveSocket(SocketChannel socket, Handler handler) {
+  /**
+   * The kernel completes connections while this process is paused, and reports no time for them.
+   */
+  private void pollBacklog(Handler handler) throws IOException {
+    long startNanos = clock.nanoTime();
+    SocketChannel socket = serverSocket.accept();
+    if (socket == null) {
+      emptyBacklogNanos = startNanos;
+      selector.select(_ -> {}, SELECT_TIMEOUT.toMillis());
+      return;
+    }
+    long nowNanos = clock.nanoTime();
+    long acceptNanos =
+        nowNanos - emptyBacklogNanos > MAX_BACKLOG_DELAY.toNanos() ? emptyBacklogNanos : nowNanos;
+    addUnauthenticatedSocket(socket);
+    Thread.startVirtualThread(() -> serveSocket(socket, acceptNanos, handler));
+  }
+
+  private void serveSocket(SocketChannel socket, long acceptNanos, Handler handler) {
     SocketAddress peer = socket.socket().getRemoteSocketAddress();
     try {
-      handler.serveSocket(socket, scheduleClose(socket, LOGON_TIMEOUT));
+      handler.serveSocket(socket, acceptNanos, scheduleClose(socket, LOGON_TIMEOUT));
     } catch (ProtocolException exception) {
       logWarning("refused " + peer + ": " + exception.getMessage());
     } catch (SSLException exception) {

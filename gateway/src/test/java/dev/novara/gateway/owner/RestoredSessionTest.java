@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.gateway.model.FixSimulation;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +82,20 @@ final class RestoredSessionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the backup lacks the time at which the lost ids began",
+      failure = "the OrderID after the restore")
+  void noOrderIdIsRepeatedIfTheBackupPrecedesTheFirstRequestAfterALargeBinaryId() {
+    venue.enterOrder(firm.number, 1000 * venue.getTimeMicros(), OrderFlags.BUY, 1, 1);
+    simulation.runFor(10);
+    int backupStep = venue.getLastStep();
+    String lostOrderId = takeSecondOrderId();
+    restoreLog(backupStep);
+
+    assertThat(takeSecondOrderId()).as("the OrderID after the restore").isNotEqualTo(lostOrderId);
+  }
+
+  @Test
   void noExecIdIsRepeatedAfterARestoreWithAStepBackOfTheClock() {
     long timeMicros = venue.getTimeMicros();
     venue.utcClock = () -> timeMicros;
@@ -99,6 +114,13 @@ final class RestoredSessionTest {
     firm.send(ORDER + "11=c");
     simulation.runUntil(() -> firm.reports.size() == 2);
     return List.of(getValue(firm.reports.remove(), 17), getValue(firm.reports.remove(), 37));
+  }
+
+  /** The first order's id is below that of the binary order, which the gateway then learns. */
+  private String takeSecondOrderId() {
+    simulation.logOn(firm, 0, " 141=Y");
+    simulation.exchange(firm, ORDER + "11=a", "58=busy");
+    return takeIds().getLast();
   }
 
   private void restoreLog(int backupStep) {

@@ -10,6 +10,8 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderFlags;
 import java.math.BigDecimal;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A firm's first Logon after a change of the tick size. */
 final class TickSizeChangeTest {
@@ -89,6 +91,29 @@ final class TickSizeChangeTest {
 
     assertThat(query.resultNow().getInstrument(venue.getLastStep(), orderId + 1).tickSize())
         .isEqualByComparingTo("0.01");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.5, 100, 150=I 39=2 44=100",
+    "0.5, 50, 150=8 58=ambiguous_cl_ord_id",
+    "3, 100, 35=j 58=ambiguous_cl_ord_id",
+    "3, 101, 35=j 58=ambiguous_cl_ord_id",
+    "3, 300, 150=8 58=ambiguous_cl_ord_id"
+  })
+  void aResendIsComparedByItsPriceAndNotByItsTicks(
+      String tickSize, int price, String expectedReport) {
+    simulation.logOn(firm, 0, "");
+    simulation.exchange(firm, ORDER, "150=0");
+    venue.enterOrder(0, 0, OrderFlags.BUY, 100, 10);
+    simulation.expectReports(firm, "150=F 39=2");
+    changeTickSize(tickSize);
+    simulation.logOn(firm, 0, " 141=Y");
+    simulation.runFor(100);
+    firm.reports.clear();
+
+    simulation.exchange(
+        firm, "35=D 11=a 54=2 38=10 97=Y 60=19700101-00:00:00 44=" + price, expectedReport);
   }
 
   private void changeTickSize(String tickSize) {
