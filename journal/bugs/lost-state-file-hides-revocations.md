@@ -18,3 +18,14 @@
 - **Rejected:** Throwing for every ended epoch would stop each client at a failover. Open results in the resume point lack all requests after it was stored. Throwing without a resume step, for a file of another boot that was not closed, stopped clients whose file was complete: one that was copied after a kill, or that an earlier release had written. A `TradingListener` does not throw, because the session's checkpoint holds only final positions.
 - **Cost:** A program that resumes a bare client must override the method, even if it stores only final results.
 - **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsWhoseStateIsLost` and `RemoteResumeTest.defaultListenerCannotMissTheRevokedStepsOfAnEarlierClient`.
+
+## A stale state file still hid them
+
+- **Found by:** An independent model tester.
+- **Symptom:** A program ran on one host, resumed on a second, and had a result revoked there. Back on the first host, it resumed from the same step, and the default did not throw.
+- **Cause:** A state whose position was not before the resume step counted as that of the program's last client.
+- **Fix:** Every resume logs a probe, which is final before the client can send. A replayed probe that follows the state's last step, and is not this client's, marks the steps from there on as untracked.
+- **Rejected:** Throwing at every resume, or for every epoch that another host led, would stop a program that has a complete state and never left its host.
+- **Cost:** Such a replay also reads the lane's malformed and rate-limited requests. A recovery without a replay can end just before its probe, and if the client stops then, the next resume takes that probe for another client's.
+- **Still open:** The state's last step is not stored, so a resume that stops before it has replayed the probe loses it. No probe is seen if the other client did not resume or was remote, or if the feed does not have the lane's key.
+- **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAResumeOnAnotherHost`, which failed before the fix, and `defaultListenerAcceptsTheProbesOfItsOwnState`. `defaultListenerCannotMissRevokedStepsOfAnotherHostAfterAnInterruptedResume` is expected to fail.

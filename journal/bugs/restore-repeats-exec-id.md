@@ -5,4 +5,4 @@
 - **Cause:** Both came from a counter that was assumed to be below the time in microseconds, and that skipped to that time.
 - **Fix:** The ExecID of a rejection by the gateway, and that of a notice, end with the random id of the firm's owner, so they depend on no clock. After a restore, a counter that is above the time advances by the microseconds since its state was last loaded. An OrderID, which is the id in the book, can still repeat if the backup precedes the firm's first FIX request after such a binary id.
 - **Cost:** Those ExecIDs are up to 14 characters longer.
-- **Test:** `RestoredSessionTest.noIdIsRepeatedAfterABinaryIdAboveTheTimeInMicroseconds` and `noExecIdIsRepeatedAfterARestoreWithAStepBackOfTheClock`. They failed before the fix.
+- **Test:** `RestoredSessionTest.noIdIsRepeatedAfterABinaryIdAboveTheTimeInMicroseconds` and `noExecIdIsRepeatedAfterARestoreWithAStepBackOfTheClock`. They failed before the fix. `noOrderIdIsRepeatedIfTheBackupPrecedesTheFirstRequestAfterALargeBinaryId` is expected to fail.

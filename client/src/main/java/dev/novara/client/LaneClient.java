@@ -171,7 +171,7 @@ public final class LaneClient implements OrderClient {
       if (feed == null) {
         throw new NovaraException("a resume step needs a feed: call setFeed");
       }
-      state.resumeAt(options.resumePoint);
+      state.resumeAt(options.resumePoint, control.getGeneration());
     }
     state.checkOpenEntries();
     state.limitOpenTimes(nowNanos);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.CallbackChecker.SimulatedCrash;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.feed.FeedStep;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -242,6 +243,68 @@ final class ResumeCallbackTest extends ClientStartFixture {
     venue.failOver(0, 0, venue.log.getLastStep());
     settle();
     assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+  }
+
+  @Test
+  void defaultListenerCannotMissRevokedStepsOfAResumeOnAnotherHost() {
+    LaneClientOptions options = loseResultOnAnotherHost();
+
+    client = venue.openClient(0, 0, state, _ -> {}, options);
+    assertThatThrownBy(this::settle).hasMessageContainingAll("epoch 2 from step 3", "override");
+    client.close();
+
+    client = venue.openClient(0, 0, state, _ -> {}, options);
+    assertThatThrownBy(this::settle).isInstanceOf(RevokedStepsException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first resume overwrites the position that the state had reached",
+      failure = "Expecting code to raise a throwable")
+  void defaultListenerCannotMissRevokedStepsOfAnotherHostAfterAnInterruptedResume() {
+    LaneClientOptions options = loseResultOnAnotherHost();
+    venue.openClient(0, 0, state, _ -> {}, options).close();
+
+    client = venue.openClient(0, 0, state, _ -> {}, options);
+
+    assertThatThrownBy(this::settle).isInstanceOf(RevokedStepsException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, SETTLE_TICKS})
+  void defaultListenerAcceptsTheProbesOfItsOwnState(int pollCount) {
+    restOrder();
+    LaneClientOptions options = createOptions().setFeed(createFeed()).setResumeStep(1);
+    for (int seat : new int[] {1, 0}) {
+      client = venue.openClient(0, 0, state, _ -> {}, options);
+      for (int count = 0; count < pollCount; count++) {
+        venue.finalizeAll();
+        venue.tick();
+        client.poll();
+      }
+      runTicks();
+      venue.failOver(1, 0, venue.log.getLastStep());
+      runTicks();
+      venue.failOver(0, seat, venue.log.getLastStep());
+    }
+
+    client = venue.openClient(0, 0, state, _ -> {}, options);
+    settle();
+
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+  }
+
+  /** Resumes on host 1 with another state, where the probe is step 2 and step 3 is revoked. */
+  private LaneClientOptions loseResultOnAnotherHost() {
+    restOrder();
+    LaneClientOptions options = createOptions().setFeed(createFeed()).setResumeStep(1);
+    client.close();
+    venue.failOver(1, 0, 1);
+    client = venue.openClient(1, 0, venue.allocateState(createOptions()), this, options);
+    settle();
+    sendRequest(createOrder());
+    venue.failOver(0, 1, 2);
+    return options;
   }
 
   private void assertResumeCallbacks(List<String> callbacks) {

@@ -71,7 +71,7 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
     progressStep = 0;
     lastBufferedStep = 0;
     clearBuffer();
-    if (recovery != null && recovery.hasUnansweredRequests()) {
+    if (recovery != null && recovery.needsRejections()) {
       feed.subscribeWithRejections(step, this);
     } else {
       feed.subscribe(step, this);

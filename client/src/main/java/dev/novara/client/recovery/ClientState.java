@@ -135,6 +135,14 @@ public final class ClientState implements SavedRequests {
   /** Whether the state is of another boot, in which its last client was not closed. */
   private boolean isPossiblyOld;
 
+  /**
+   * The last step that the state had reached before {@link #resumeAt}. No probe of its own clients
+   * follows it.
+   */
+  private int lastTrackedEpoch = Integer.MAX_VALUE;
+
+  private long lastTrackedStep;
+
   /** Loads the state at {@code address}, or initializes it if the memory is zeroed. */
   public ClientState(
       long address, long sizeBytes, int lane, int requestCapacity, int openCapacity) {
@@ -310,7 +318,7 @@ public final class ClientState implements SavedRequests {
    * Drops the unanswered requests, and moves the event position to {@code point}. The open results
    * and events become {@linkplain #hasInheritedEntries inherited}, unless they are damaged.
    */
-  public void resumeAt(ResumePoint point) {
+  public void resumeAt(ResumePoint point, long laneGeneration) {
     long boundId = getWord(CLUSTER_ID_OFFSET);
     if (boundId != 0 && point.clusterId != 0 && point.clusterId != boundId) {
       throw new NovaraException(
@@ -324,6 +332,12 @@ public final class ClientState implements SavedRequests {
         || !areResultsIntact()
         || !areEventsIntact()) {
       storeUntrackedStep(point.getStep());
+    }
+    // The probe of an unfinished recovery can follow the state's position.
+    if (replayStep == 0 && (generation == laneGeneration || answeredEnd == publishedEnd)) {
+      boolean isAnswerLater = isAnswered(eventEpoch, eventStep);
+      lastTrackedEpoch = isAnswerLater ? answeredEpoch : eventEpoch;
+      lastTrackedStep = isAnswerLater ? answeredStep : eventStep - 1;
     }
     raiseDeferredFloor();
     if (!hasInheritedEntries()) {
@@ -374,6 +388,23 @@ public final class ClientState implements SavedRequests {
    */
   public long getUntrackedStep() {
     return getWord(UNTRACKED_STEP_OFFSET);
+  }
+
+  /** Returns whether {@link #recordProbe} can still have an effect. */
+  boolean needsProbes() {
+    return lastTrackedEpoch != Integer.MAX_VALUE && getUntrackedStep() == 0;
+  }
+
+  /**
+   * Takes a replayed probe of another client. One that follows this state's last step shows that
+   * the program has since resumed with another state.
+   */
+  void recordProbe(int epoch, long step) {
+    boolean isUntracked =
+        epoch == lastTrackedEpoch ? step > lastTrackedStep : epoch > lastTrackedEpoch;
+    if (isUntracked && needsProbes()) {
+      storeUntrackedStep(step);
+    }
   }
 
   private void storeUntrackedStep(long step) {
