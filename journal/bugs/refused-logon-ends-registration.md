@@ -19,3 +19,6 @@ registration. `refusedLogonsDoNotPostponeAnotherProgramsCancel` and `aRefusedLog
 
 An independent model tester then found that a Logon which the tick size refuses still asked for its registration. It now asks only once no conflict is left
 (`logonsThatTheTickSizeRefusesDoNotPostponeAnotherProgramsCancel`, which failed first).
+
+The check also lacked QuickFIX/J's rule that PossDupFlag=Y needs an OrigSendingTime of at most the SendingTime, so such a Logon registered before its refusal. An independent model tester found that.
+Two further cases of `refusedLogonsDoNotPostponeAnotherProgramsCancel` failed first.

@@ -49,7 +49,7 @@ final class BinarySession {
   private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
   private @Nullable Binding binding;
 
-  /** A session that has ended with its epoch or link. It reserves the firm for the next bind. */
+  /** A session that has lost its epoch, link or leader. It reserves the firm for the next bind. */
   private @Nullable IngressSession lostSession;
 
   private @Nullable CompletableFuture<OpenOrders> orderQuery;
@@ -197,7 +197,8 @@ final class BinarySession {
     endBinding();
     if (cause != UnboundCause.CHALLENGE
         && cause != UnboundCause.EPOCH_ENDED
-        && cause != UnboundCause.LINK_LOST) {
+        && cause != UnboundCause.LINK_LOST
+        && cause != UnboundCause.NO_SEQUENCER) {
       endReservation();
     }
     output.appendUnbound(cause, challenge);

@@ -127,7 +127,7 @@ final class Binding implements IngressSession.Listener {
           owner.logOut(true, "disconnectTimeoutNanos must be 0, or at least the finality bound");
       case TOO_MANY_REQUESTS ->
           owner.logOut(false, "over " + IngressMessages.MAX_OPEN_REQUESTS + " unanswered requests");
-      case EPOCH_ENDED, LINK_LOST -> {
+      case EPOCH_ENDED, LINK_LOST, NO_SEQUENCER -> {
         if (ingress != null && token != 0) {
           owner.keepReservation(ingress);
           ingress = null;

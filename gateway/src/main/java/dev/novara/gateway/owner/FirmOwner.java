@@ -3,6 +3,8 @@ package dev.novara.gateway.owner;
 import dev.novara.gateway.cache.CacheFollower;
 import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.orders.DisconnectState;
+import dev.novara.gateway.orders.OrderTable;
+import dev.novara.gateway.orders.TickSizes;
 import dev.novara.gateway.session.FixSession;
 import dev.novara.gateway.session.LogonValidator;
 import dev.novara.gateway.session.SessionStore;
@@ -342,9 +344,17 @@ final class FirmOwner {
     if (state != null) {
       return false;
     }
-    var sessionStore = new SessionStore(new Store(follower.getFirm(firm)));
+    var store = new Store(follower.getFirm(firm));
+    var sessionStore = new SessionStore(store);
     return firstLogons.values().stream()
-        .anyMatch(logon -> LogonValidator.isValid(logon.message(), sessionStore));
+            .anyMatch(logon -> LogonValidator.isValid(logon.message(), sessionStore))
+        && !hasTickSizeConflict(store);
+  }
+
+  /** Loads the open orders only if the configured tick size differs from the stored one. */
+  private boolean hasTickSizeConflict(Store store) {
+    return new TickSizes(store, context.instrument()).findConflict(true) != null
+        && !new OrderTable(store).getOpenOrders().isEmpty();
   }
 
   /** Returns -1 until the replicas have told a timeout that precedes the cache's first step. */

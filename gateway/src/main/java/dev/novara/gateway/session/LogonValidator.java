@@ -17,6 +17,8 @@ import quickfix.Session;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.OrigSendingTime;
+import quickfix.field.PossDupFlag;
 import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SendingTime;
 import quickfix.field.TestMessageIndicator;
@@ -61,6 +63,10 @@ public final class LogonValidator {
     try {
       DICTIONARY.validate(logon);
       LocalDateTime sendingTime = logon.getHeader().getUtcTimeStamp(SendingTime.FIELD);
+      if (isSet(logon.getHeader(), PossDupFlag.FIELD)
+          && logon.getHeader().getUtcTimeStamp(OrigSendingTime.FIELD).isAfter(sendingTime)) {
+        return false;
+      }
       Duration offset = Duration.between(sendingTime, LocalDateTime.now(ZoneOffset.UTC));
       return offset.abs().toSeconds() <= Session.DEFAULT_MAX_LATENCY;
     } catch (FieldException | FieldNotFound | IncorrectDataFormat | IncorrectTagValue _) {

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class BinarySimulationTest {
@@ -167,6 +168,37 @@ final class BinarySimulationTest {
     subject.runUntilSettled();
     assertThat(subject.client.getGatewayIndex()).isZero();
     assertThat(subject.client.getLastFailure()).contains("NO_SEQUENCER");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EPOCH_ENDED", "LINK_LOST", "NO_SEQUENCER"})
+  void aClientKeepsItsReservationDuringAnOutageUntilItCloses(UnbindCause cause) {
+    startOutage(cause);
+    runTicks(30 * TICKS_PER_BOUND);
+    assertThat(subject.sequencer.hasReservation()).isTrue();
+
+    subject.client.close();
+    subject.pauseTicks[2] = Integer.MAX_VALUE;
+    runTicks(TICKS_PER_BOUND);
+    assertThat(subject.sequencer.hasReservation()).isFalse();
+  }
+
+  @Test
+  void theReservationOfASilentClientEndsAtTheIdleTimeout() {
+    startOutage(UnbindCause.NO_SEQUENCER);
+    subject.pauseTicks[2] = Integer.MAX_VALUE;
+
+    int tickCount = subject.runUntil(() -> !subject.sequencer.hasReservation());
+
+    long timeoutTickCount = BinarySession.IDLE_TIMEOUT_NANOS / BinarySimulation.TICK_NANOS;
+    assertThat((long) tickCount).isBetween(timeoutTickCount * 9 / 10, timeoutTickCount + 10);
+  }
+
+  private void startOutage(UnbindCause cause) {
+    subject.runUntilSettled();
+    subject.gateways[0].hasSequencer = false;
+    subject.gateways[1].hasSequencer = false;
+    subject.sequencer.endSession(cause);
   }
 
   /** Returns the count of ticks until the requests are answered. */

@@ -23,6 +23,10 @@ final class ModelSequencer {
   private final ModelLog log;
   private final Random random;
   private @Nullable Session current;
+
+  /** The last session that was bound, until its gateway closes it. */
+  private @Nullable Session reservingSession;
+
   private long challenge;
   private int challengeCount;
 
@@ -51,6 +55,10 @@ final class ModelSequencer {
     return session;
   }
 
+  boolean hasReservation() {
+    return reservingSession != null;
+  }
+
   void endSession(UnbindCause cause) {
     if (current != null) {
       current.end(cause, 0);
@@ -73,6 +81,7 @@ final class ModelSequencer {
     }
     if (!session.isBound) {
       session.isBound = true;
+      reservingSession = session;
       session.send(() -> session.listener.onBound(session.token, session.fenceStep));
     }
     // A step's events can span several messages.
@@ -158,6 +167,9 @@ final class ModelSequencer {
     @Override
     public void close() {
       isEnded = true;
+      if (equals(reservingSession)) {
+        reservingSession = null;
+      }
     }
 
     void end(UnbindCause cause, long newChallenge) {

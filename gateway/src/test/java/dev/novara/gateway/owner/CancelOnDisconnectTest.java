@@ -324,7 +324,16 @@ final class CancelOnDisconnectTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {" 108=0", " 34=2 141=Y", " 789=9", " 52=20200101-00:00:00", " 98=9"})
+  @ValueSource(
+      strings = {
+        " 108=0",
+        " 34=2 141=Y",
+        " 789=9",
+        " 52=20200101-00:00:00",
+        " 98=9",
+        " 43=Y",
+        " 43=Y 122=20990101-00:00:00"
+      })
   void refusedLogonsDoNotPostponeAnotherProgramsCancel(String fields) {
     takeOverFirm(Duration.ofSeconds(2).toNanos());
 
@@ -427,6 +436,30 @@ final class CancelOnDisconnectTest {
     simulation.logOn(simulation.createFirm(2), 1, "");
     enterFirstOrder();
     simulation.createFirm(firm.number).connect(simulation.gateways[1], "");
+
+    simulation.isPaused[0] = true;
+    simulation.runFor(300);
+    simulation.isPaused[0] = false;
+
+    simulation.exchange(firm, "35=H 11=a 54=2", "150=I 39=0");
+  }
+
+  @Test
+  void aLogonWithPossDupFlagAndAnEarlierOrigSendingTimeRegisters() {
+    simulation.logOn(firm, 0, " 7001=Y 43=Y 122=20200101-00:00:00");
+
+    assertThat(venue.getTimeoutNanos(firm.number)).isEqualTo(TIMEOUT_NANOS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, ' 141=Y 43=Y'", "0.5, ' 141=Y'"})
+  void aLogonWithInvalidPossDupOrTickSizeDoesNotEndTheSessionOfASilentGateway(
+      BigDecimal tickSize, String fields) {
+    enterFirstOrder();
+    venue.tickSize = tickSize;
+    simulation.restartGateway(1);
+    simulation.logOn(simulation.createFirm(2), 1, "");
+    simulation.createFirm(firm.number).connect(simulation.gateways[1], fields);
 
     simulation.isPaused[0] = true;
     simulation.runFor(300);
