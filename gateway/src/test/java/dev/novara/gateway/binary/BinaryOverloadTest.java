@@ -26,8 +26,18 @@ final class BinaryOverloadTest {
 
   @Test
   @ExpectedToFail(
-      value = "a client takes a gateway's long duty cycle for a pause",
-      failure = "ticks without a session under overload")
+      value = "a client takes a duty cycle that exceeds its last round trips for a pause",
+      failure = "ticks without a session under a growing overload")
+  void aClientKeepsItsSessionWhileBothGatewaysBecomeSlower() {
+    subject.runUntilSettled();
+    assertThat(countUnboundTicks(5)).isZero();
+
+    assertThat(countUnboundTicks(50))
+        .as("ticks without a session under a growing overload")
+        .isZero();
+  }
+
+  @Test
   void aClientKeepsItsSessionWhileBothGatewaysAreEquallySlow() {
     subject.runUntilSettled();
     assertThat(countUnboundTicks(5)).isZero();
