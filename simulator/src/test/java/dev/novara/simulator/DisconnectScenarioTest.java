@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.OfferResult;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -138,6 +139,24 @@ class DisconnectScenarioTest {
     scenario.runMillis(TIMEOUT_MILLIS / 4 + MAX_EXTRA_MILLIS + 10);
 
     assertThat(countOrders()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no file records the last poll, so a new process measures from its start",
+      failure = "resting orders after the timeout")
+  void restartOfAllSequencersDoesNotRestartTheTimeout() {
+    registerAndRestOrder();
+    client.disable();
+    cluster.sequencers.forEach(Service::disable);
+    scenario.runMillis(2 * TIMEOUT_MILLIS);
+
+    cluster.sequencers.forEach(Service::enable);
+    long restartStep = cluster.finalLog.getLastStep();
+    cluster.waitUntil("a step is final", () -> cluster.finalLog.getLastStep() > restartStep);
+    scenario.runMillis(TIMEOUT_MILLIS / 4);
+
+    assertThat(countOrders()).as("resting orders after the timeout").isZero();
   }
 
   @Test

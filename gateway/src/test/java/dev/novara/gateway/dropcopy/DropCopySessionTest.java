@@ -14,6 +14,7 @@ import dev.novara.gateway.transport.Connection;
 import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.MessageReader;
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -103,6 +104,23 @@ final class DropCopySessionTest {
     changeTickSize("0.5");
     logOn("141=Y 7007=1", "35=A");
     expectMessages("31=" + getValue(firstReports.getFirst(), 31));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a log of protocol version 1 has no tick size",
+      failure = "the price after the change")
+  void theTradesOfBinaryOrdersKeepTheirTickSizeBeforeTheUpgradeIsFinished() throws Exception {
+    venue.logsTickSizes = false;
+    logOn("141=Y", "35=A");
+    venue.enterOrder(FIRM, 0, OrderFlags.SELL, 100, 1);
+    buyQuantity(1);
+    expectMessages("31=100");
+    changeTickSize("0.5");
+    logOn("141=Y 7007=1", "35=A");
+    assertThat(getValue(expectMessages("35=AE").getFirst(), 31))
+        .as("the price after the change")
+        .isEqualTo("100");
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.novara.gateway.model.ModelGateway;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import java.util.List;
@@ -313,6 +314,25 @@ final class TakeoverTest {
     simulation.expectReports(firm, "150=F 11=a 39=2");
     buyQuantity(5);
     simulation.expectReports(firm, "150=F 11= 39=1 151=1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the steps of another program's orders are queued for no session",
+      failure = "the reports after the Logon")
+  void theNextLogonReportsTheFillsOfAnotherProgramsOrders() {
+    enterFirstOrder();
+    firm.disconnect();
+    simulation.runFor(1000);
+    venue.bindOtherProgram(firm.number, 0);
+    venue.enterOrder(firm.number, venue.getTimeMicros(), OrderFlags.SELL, 100, 10);
+    buyQuantity(20);
+
+    simulation.logOn(firm, 0, "");
+    simulation.runFor(1000);
+
+    assertThat(firm.reports).isNotEmpty();
+    assertThat(firm.reports).as("the reports after the Logon").hasSizeGreaterThan(1);
   }
 
   @Test
