@@ -29,7 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The Berkeley DB with a table for each lane. No write waits for a flush. */
+/** The Berkeley DB with a table for each lane. Only {@code flushWrites} waits for a flush. */
 public final class CacheDirectory implements AutoCloseable {
   private static final long MEMORY_BYTES = 128L << 20;
 
@@ -176,6 +176,11 @@ public final class CacheDirectory implements AutoCloseable {
     public void deleteEntries(byte[] prefix) {
       readEntries(
           prefix, (key, _) -> updateDatabase(() -> database.delete(null, new DatabaseEntry(key))));
+    }
+
+    @Override
+    public void flushWrites() {
+      updateDatabase(() -> environment.flushLog(true));
     }
 
     @Override

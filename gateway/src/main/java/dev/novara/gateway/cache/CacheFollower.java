@@ -285,7 +285,7 @@ public final class CacheFollower implements AutoCloseable {
   private void endFirstCatchUp() {
     if (!firstCatchUp.isDone()) {
       if (acceptsDataLoss) {
-        lanes.forEach(LaneCache::writeChanges);
+        lanes.forEach(LaneCache::flushChanges);
         lanes.stream()
             .flatMapToInt(LaneCache::listFixFirms)
             .forEach(firm -> acceptedCommitCounts.put(firm, getFirm(firm).getCommitCount()));

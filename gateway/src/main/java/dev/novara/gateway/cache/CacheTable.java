@@ -21,6 +21,9 @@ public interface CacheTable {
   /** Deletes the entries whose keys start with {@code prefix}, by ascending key. */
   void deleteEntries(byte[] prefix);
 
+  /** Makes the writes so far survive a power loss. */
+  void flushWrites();
+
   /** Deletes every entry. No other call may run meanwhile. */
   default void deleteAll() {
     deleteEntries(new byte[0]);

@@ -29,6 +29,7 @@ public final class LaneCache {
 
   private final int lane;
   private final int laneCount;
+  private final CacheTable table;
   private final WriteBuffer buffer;
   private final Int2ObjectHashMap<FirmCache> firms = new Int2ObjectHashMap<>();
   private @Nullable HistoryVerifier history;
@@ -42,6 +43,7 @@ public final class LaneCache {
   public LaneCache(int lane, int laneCount, CacheTable table, Executor writer) {
     this.lane = lane;
     this.laneCount = laneCount;
+    this.table = table;
     buffer = new WriteBuffer(table, writer);
     byte[] position = buffer.findBytes(LANE_OWNER, POSITION_KEY);
     if (position != null) {
@@ -130,6 +132,12 @@ public final class LaneCache {
   public void writeChanges() {
     startWrite();
     buffer.waitForWrite();
+  }
+
+  /** Writes all changes, and waits until they survive a power loss. */
+  void flushChanges() {
+    writeChanges();
+    table.flushWrites();
   }
 
   private void startWrite() {

@@ -10,6 +10,12 @@ import java.util.function.BiConsumer;
 /** A {@link CacheTable} in memory. */
 public final class MemoryTable implements CacheTable {
   private final TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+  private MemoryTable flushedCopy;
+
+  /** Returns what a power loss leaves at least. */
+  public MemoryTable getFlushedCopy() {
+    return flushedCopy == null ? new MemoryTable() : flushedCopy;
+  }
 
   public MemoryTable createCopy() {
     var copy = new MemoryTable();
@@ -45,6 +51,11 @@ public final class MemoryTable implements CacheTable {
   @Override
   public void deleteEntries(byte[] prefix) {
     entries.keySet().removeIf(key -> hasPrefix(key, prefix));
+  }
+
+  @Override
+  public void flushWrites() {
+    flushedCopy = createCopy();
   }
 
   private static boolean hasPrefix(byte[] key, byte[] prefix) {

@@ -3,6 +3,7 @@ package dev.novara.gateway.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.gateway.model.FixSimulation;
+import dev.novara.gateway.model.MemoryTable;
 import dev.novara.gateway.model.ModelGateway;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
@@ -36,6 +37,18 @@ final class DataLossTest {
     simulation.restartGateway(0, ModelGateway.createEmptyTables(), true);
     simulation.runFor(5000);
     simulation.restartGateway(1, simulation.gateways[0].copyTables(), false);
+    simulation.logOn(firm, 1, " 141=Y");
+  }
+
+  @Test
+  void anAcceptedLossSurvivesAPowerLossRightAfterTheCatchUp() {
+    simulation.logOn(firm, 0, "");
+    enterOrderAndDeleteArchives();
+    simulation.restartGateway(0, ModelGateway.createEmptyTables(), true);
+    ModelGateway gateway = simulation.gateways[0];
+    simulation.runUntil(gateway.agent.getFirstCatchUp()::isDone);
+    simulation.restartGateway(
+        1, gateway.tables.stream().map(MemoryTable::getFlushedCopy).toList(), false);
     simulation.logOn(firm, 1, " 141=Y");
   }
 
