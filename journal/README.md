@@ -14,6 +14,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Launching processes](process-launch.md)
 - [Misread input](input-formats.md)
 - [What the fixes of 0.5.0 cost](cost-of-correctness.md)
+- [What the first fixes of 0.7.0 cost](cost-of-version-2.md)
 
 ## Rounds and lanes
 
@@ -77,6 +78,8 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [What the open's finality waits for](finality-tail.md)
 - [Growth of a replica's resident memory](replica-memory.md)
 - [Bug notes](bugs/README.md#storage-archives-and-backups)
+- [A replica copies its peers' archives](archive-backfill.md)
+- [Labels in the trade record come from facts of the log](trade-labels.md)
 
 ## Feed
 
@@ -103,6 +106,11 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [The binary protocol, and how a gateway reads the log](binary-gateway.md)
 - [Moving FIX sessions into the log](fix-in-the-log.md), and the [gateway records](gateway-records.md) that carry them.
 - [Bug notes](bugs/README.md#gateways-and-network-trading)
+- [A bind changes a registration only from within its own session](bind-modes.md)
+- [The C library in the audit](c-library-in-audit.md)
+- [Drop copy](drop-copy.md)
+- [A gateway's report names the timeout and the time of a poll](poll-reports-of-gateways.md)
+- [The tick size in the log](tick-size.md)
 
 ## Keys and grants
 
@@ -111,6 +119,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Lane grants are steps in the log](lane-grants-in-the-log.md)
 - [The member list: replacing servers and keys](member-list.md)
 - [Bug notes](bugs/README.md#keys-and-grants)
+- [Rounds of the member list](member-list-rounds.md)
 
 ## Operations
 

@@ -91,7 +91,7 @@ These checks cover the lazily linked book, the quiet rounds, zeroed segment file
 | Reading | [The limiter of real-time threads could not preempt them](bugs/real-time-limit-cannot-preempt.md) | Fixed |
 | Reading the new FIX guide, then real processes | A fill that a backup held as unreported was sent again after the restore, without PossResend. | Fixed |
 | Reading | No simulator seed used zeroed files, because only a spinning replica enabled them. | Seeds from 1,000,000 on do, and find a planted bug. |
-| Reading | A drop copy formats old trades with the present tick size. | A [known issue](../docs/known-issues.md#without-a-test) |
+| Reading | A drop copy formats old trades with the present tick size. | A known issue at the time; the tick size is now in the log |
 | The audit | [A false report of an applied BUSY request](bugs/audit-blames-damaged-lane.md) | Fixed in the audit |
 | The audit | After a restore, the audit's FIX firm never repeated a reset whose Logon had been dropped. | Fixed in the audit |
 

@@ -1,6 +1,6 @@
 # Bug notes
 
-Each note has a bug's symptom, cause and fix, and any attempts that failed. The [known issues](../../docs/known-issues.md) list those that are open, and the [journal](../README.md) has the design decisions.
+Each note has a bug's symptom, cause and fix, and any attempts that failed. The [known issues](../../README.md#known-issues) list those that are open, and the [journal](../README.md) has the design decisions.
 
 ## Rounds and lanes
 
@@ -28,6 +28,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A step's time could precede its request](step-time-precedes-its-request.md)
 - [A venue of release 0.1.0 had no limits after an upgrade](upgraded-venue-has-no-limits.md)
 - [Step times follow a clock that all hosts have wrong (open)](wrong-clock-of-all-hosts.md)
+- [A resumed gateway executed the orders of an abandoned Logon](abandoned-logon-executes-order-twice.md)
+- [A stale move followed a reset of the price band](stale-band-move-after-reset.md)
 
 ## Replication and elections
 
@@ -79,7 +81,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Two rolled-back disks and a late host lost final steps](two-rollbacks-lose-final-step.md)
 - [Two replicas that returned to their old hosts lost final steps](two-stale-host-records.md)
 - [A waiting sequencer named a disk of another restore only after its back-off](wait-cause-logged-late.md)
-- [A standby exits beside two disks from before a restore (open)](standby-exits-beside-two-old-disks.md)
+- [A standby exits beside two disks from before a restore](standby-exits-beside-two-old-disks.md)
 
 ## Storage, archives and backups
 
@@ -168,6 +170,23 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`trades --directory` omitted final trades of a backup](trades-of-backup-omits-final-steps.md)
 - [An archive that could not be read counted as empty](unreadable-archive-reads-as-empty.md)
 - [A restore of a just upgraded 0.1.0 directory omitted its steps](upgraded-replica-backup-restores-nothing.md)
+- [A directory with the archives of two clusters gave the later one's trades](archive-copy-mixes-two-clusters.md)
+- [An archive outage was reported as permanent](archive-outage-is-permanent.md)
+- [The directories of moved replicas completed the quorum of a backup](backup-counts-moved-directories.md)
+- [Files without metadata hid the evidence of lost steps](interrupted-backup-reads-as-complete.md)
+- [A lagging peer counted as a complete copy, and lost steps as pruned](lagging-peer-counts-as-complete.md)
+- [A repair discarded the only intact copy of a block](repair-discards-only-intact-copy.md)
+- [Replacing the replicas dropped every pruned step](replacement-drops-archive.md)
+- [Replacements dropped the steps between an old prune and its snapshot](replacement-drops-steps-after-old-prune.md)
+- [A snapshot of a deep book delayed the feed and FIX for 30 s](snapshot-stalls-feed.md)
+- [A firm's label became a formula or a terminal command](trades-csv-runs-firm-formula.md)
+- [`trades --directory` printed a revoked trade as final](trades-directory-prints-revoked-trade.md)
+- [`trades --directory` printed `?` for letters outside ASCII](trades-directory-replaces-non-ascii.md)
+- [`trades` booked a fill to the old Account after a reduction](trades-keep-account-after-reduction.md)
+- [`trades` lost labels that the log still had](trades-lookback-overshoots-archive.md)
+- [`trades` omitted the labels of a firm that had used a large id](trades-omit-label-of-large-id.md)
+- [`trades` lacked the Account of a repriced overnight order](trades-omits-account-of-overnight-order.md)
+- [The runbook never reached the second of two lost disks](two-replacements-wait-for-each-other.md)
 
 ## Feed
 
@@ -203,6 +222,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A reader was current on a replica whose replication link was slow](slow-replication-link-stays-current.md)
 - [A `FeedClient` that subscribed at a stored step missed an earlier restore](stored-feed-position-misses-restore.md)
 - [A synced replica never got the last blocks of an idle log](stream-behind-its-replica.md)
+- [A pause during a query blocked later queries for three times as long](pause-during-query-blocks-certificates.md)
 
 ## Clients
 
@@ -247,6 +267,24 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A tracker lost an order after a revoked id reset](tracker-loses-order-after-revoked-reset.md)
 - [A session missed a request that another host applied for its firm](tracker-misses-requests-of-other-host.md)
 - [A client of 0.2.0 with requests in flight could not open after an upgrade](upgrade-0.2.0-client-state-refused.md)
+- [One binary session blocked the import, and so every FIX Logon](binary-client-blocks-import.md)
+- [The C library delivered a fill before its order's response](c-client-delivers-fill-before-response.md)
+- [The C library omitted the fills of another host without an error](c-client-misses-fills-silently.md)
+- [The lead did not follow C clients](c-client-never-gets-lead-back.md)
+- [After `lane revoke`, the C library reported lost events indefinitely](c-client-reports-lost-events-after-lane-revoke.md)
+- [A client stayed CONNECTED to the lane files of the previous boot](client-trusts-lanes-of-previous-boot.md)
+- [`getDeliveredEventStep` covered events that were not delivered](delivered-event-step-is-ahead.md)
+- [A client with a round trip of 40 ms never bound](distant-client-never-binds.md)
+- [A refused first `open` made the state file unusable](failed-first-open-ruins-state-file.md)
+- [The lead did not return to a host whose guard was stopped](lead-never-returns-without-guard.md)
+- [A refused `open` used up the check after a boot](refused-open-skips-check-after-boot.md)
+- [A rewritten checkpoint hid a restore](remote-checkpoint-forgets-restore.md)
+- [A remote session was settled while its tracker had a provisional fill](remote-session-settled-with-open-fill.md)
+- [A resume replayed an epoch before the previous one's revoked steps](replay-precedes-revoked-steps.md)
+- [A final `rate_limit` rejection got no outcome after a resume](resume-drops-final-rejection.md)
+- [A valid resume failed with "the venue's log ended"](resume-fails-with-false-end-of-log.md)
+- [A running lane client got no finality after all replicas had moved](running-lane-client-misses-moves.md)
+- [A tracker kept canceled orders of another host](tracker-keeps-canceled-order-of-other-host.md)
 
 ## Cancel on disconnect
 
@@ -291,6 +329,15 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A starting gateway ended a local program's registration of 3 s](start-ends-equal-registration.md)
 - [The gateway forgot the venue's cancel, and a second one removed later orders](unconfirmed-renewal-revives-cancel.md)
 - [An upgraded gateway took its own registration for another program's](upgrade-inherits-own-registration.md)
+- [The cancels on disconnect of many firms were late in a sleeping cluster](cancels-of-many-firms-are-late.md)
+- [A cut-off gateway kept its clients, and their orders were canceled](cut-off-gateway-keeps-its-clients.md)
+- [An earlier client's timeout delayed a cancel on disconnect](earlier-bind-delays-disconnect-cancel.md)
+- [After the removal of a host's first sequencer, a polling client's orders were canceled](removed-sequencer-silences-guard.md)
+- [A restarted sequencer enforced a dead client's request](restart-revives-dead-clients-request.md)
+- [A resumed gateway reported a dead client as live](resumed-gateway-delays-cancel.md)
+- [A gateway that returned from a short cut had a later session's orders canceled](returning-gateway-cancels-later-orders.md)
+- [A Logon at a gateway with a stale cache dropped the cancel on disconnect](stale-cache-drops-disconnect-cancel.md)
+- [A waiting Logon ended the firm's session at a handover](waiting-logon-wins-firm-at-handover.md)
 
 ## Gateways and network trading
 
@@ -406,6 +453,41 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A remote client reported a restore that had not happened](abandoned-bind-discards-epochs.md)
 - [A backlog of gateway records makes every order of its session BUSY (open)](record-backlog-starves-orders.md)
 - [A remote client loops for ever at the largest step number](remote-client-loops-at-largest-step.md)
+- [Copying unchanged passwords ended sessions](copied-password-counts-as-revoked.md)
+- [A gateway's `--accept-data-loss` never expired, and was not stored](data-loss-option-never-expires.md)
+- [A drop copy at a gateway that rebuilt its cache mispriced a FIX order's trade](drop-copy-at-rebuilding-gateway-misprices.md)
+- [A drop copy priced binary orders in the wrong tick size](drop-copy-uses-old-tick-size.md)
+- [A drop copy at a cut-off gateway got Heartbeats, but no trades](drop-copy-without-feed-looks-healthy.md)
+- [A password file that an editor had emptied admitted anyone](emptied-password-with-mark-admits-anyone.md)
+- [Two failed starts deleted an intact cache](failed-starts-delete-intact-cache.md)
+- [A crash in a firm's first Logon gave its orders the tick size 1](first-logon-crash-stores-wrong-tick-size.md)
+- [A gateway did not start with less than 4 GiB](gateway-needs-over-4-gib.md)
+- [A gateway counted its own stall as the firm's silence](gateway-stall-counts-as-silence.md)
+- [A gateway without a feed kept a closed session alive](gateway-without-feed-holds-firm.md)
+- [A cluster file with different symbols was accepted](gateways-with-different-symbols.md)
+- [A gateway with a hung disk kept its firms from every other gateway](hung-disk-holds-firms.md)
+- [A firm whose import was interrupted could never log on without the store](interrupted-import-locks-firm-out.md)
+- [One firm's invalid record would have ended every gateway](invalid-record-ends-every-gateway.md)
+- [A `store` on its own file system ended the upgraded gateway at each start](mounted-store-halts-gateway.md)
+- [The notices of another program's order had a wrong LeavesQty](notice-of-binary-order-has-wrong-leaves.md)
+- [An order in a paused gateway's accept queue was executed at any age](order-in-accept-queue-is-not-stale.md)
+- [A penalty blocked a network firm's cancel, and slowed the other firms of its shard](penalty-blocks-remote-cancel.md)
+- [A new session was told of a halt that had ended](queued-halt-reaches-next-session.md)
+- [OpenSSL could trust only one of a certificate and its successor](reissued-certificate-splits-gateways.md)
+- [A replay hung when its gateway lost the replicas](replay-hangs-without-replicas.md)
+- [The resend of a filled order was rejected after a change of the tick size](resend-after-tick-size-change-is-rejected.md)
+- [A resent mass cancel with a forgotten ClOrdID was executed again](resent-mass-cancel-runs-twice.md)
+- [After a restore, a firm that the backup lacked logged on without a reset](restore-accepts-logon-without-reset.md)
+- [ExecIDs and OrderIDs repeated after a restore](restore-repeats-exec-id.md)
+- [After a restore, a fill was reported again without PossResend](restore-repeats-fill-without-flag.md)
+- [Only gateway 0's host made `passwords` private](second-gateway-keeps-passwords-readable.md)
+- [A session's start waited 10 s for a lost gateway](session-start-waits-for-lost-gateway.md)
+- [Four slow replays blocked another firm's bind](slow-replays-block-another-firms-bind.md)
+- [A stale due cancel hid a later session's polls](stale-due-cancel-hides-polls.md)
+- [An order behind a waiting cancel was applied after its deadline](stale-order-behind-cancel.md)
+- [A FIX order traded 15 s after it was sent](stale-order-trades-after-sequencer-pause.md)
+- [After a change of `tick_size`, a firm without any order could never log on](tick-size-change-locks-firm-out.md)
+- [A peer without a password could write lines to a gateway's log](tls-server-name-forges-log-line.md)
 
 ## Keys and grants
 
@@ -464,6 +546,23 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A start during `lane revoke` gave the lane back to the former user](start-restores-revoked-grant.md)
 - [Two starts locked a user out of its granted lane](starts-lose-access-list-entries.md)
 - [`trades --directory` ignored a firm's key, and printed its counterparties](trades-from-files-ignores-key.md)
+- [A replaced replica completed the quorum of a backup](backup-counts-replaced-replica.md)
+- [Two member lists had one version](equal-list-versions-lose-final-step.md)
+- [After a command on a fast clock, `key replace` locked no thief out](fast-clock-keeps-old-issuing-secret.md)
+- [After a restore, a former replica answered a query](former-replica-answers-after-restore.md)
+- [An interrupted `member` command left the lead pinned](interrupted-member-command-pins-lead.md)
+- [A repeated rotation took a replacement back](interrupted-operator-rotation-reverts-replacement.md)
+- [`member rotate-key` took a removal back](key-rotation-revives-removed-gateway.md)
+- [One TLS key update ended a session with unread reports](key-update-ends-slow-session.md)
+- [An older `members` file made a replica forget a replacement](older-members-file-hides-replacement.md)
+- [`member replace` counted a replica that did not vote](quorum-check-counts-full-disk.md)
+- [A replacement revoked the last copy of a final step](replace-accepts-two-empty-replicas.md)
+- [`inspect` called a replaced replica damaged](replaced-replica-archive-reads-as-damaged.md)
+- [A replaced replica completed a read quorum](replaced-replica-confirms-stale-read.md)
+- [A replaced replica that could not store the list kept running](replaced-replica-without-writable-keys-keeps-running.md)
+- [A replaced replica finalized a second history](reverted-replacement-loses-final-step.md)
+- [A rotation on a slow clock broke a firm's key](slow-clock-rotation-breaks-firm-key.md)
+- [`verify` trusted a member list of any signer](verify-trusts-foreign-member-list.md)
 
 ## Operations
 
@@ -490,6 +589,10 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [One lane's false timestamps made `status` exit with 3](status-unavailable-for-false-timestamps.md)
 - [`status` reported an outage on slow links](status-unavailable-on-slow-links.md)
 - [A release that was unpacked onto another ran a mixture of both](upgrade-mixes-jars.md)
+- [The default metrics showed which network lane had sent a request](default-metrics-name-a-shard.md)
+- [A new order with PossResend got the status of an order from before a reset](fix-new-order-gets-old-status.md)
+- [`handover` did not end a pin that only an absent sequencer knew](handover-after-restart-keeps-pin.md)
+- [A mass status ignored UnderlyingSecurityID](mass-status-ignores-underlying-id.md)
 
 ## Tests and measurement
 
@@ -508,3 +611,4 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The simulator ignored an archive that lacked a pruned block](simulator-ignores-unreadable-archive.md)
 - [The simulator waited for a final block that only an archive held](simulator-misses-pruned-epoch-start.md)
 - [The simulator's observer failed on an old disk with a flipped bit](simulator-reads-returned-damaged-disk.md)
+- [The audit rejected a cancel that an earlier epoch had decided](audit-rejects-cancel-of-earlier-epoch.md)
