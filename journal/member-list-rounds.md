@@ -29,7 +29,7 @@ A change stays in the command's memory until a server returns it. A failed comma
 | Option | Result |
 |---|---|
 | Each version above the highest key step in the log | Rejected. It needs a query for each firm and lane, and no replica answers those after a power loss, when a replacement can be necessary. |
-| **A key step lies in the round of the last key of the operator or a replica** | Chosen. It exceeds that key's version, and is below every later round, whatever the clocks show. |
+| **A key step lies in the round of the last key of the operator or a replica** | Chosen. It exceeds that key's version, and is below the round's lists and every later round, whatever the clocks show. At first it was above those lists, which [broke a return to 0.6.0](bugs/rollback-rotation-breaks-firm-key.md). |
 
 There are about a million rounds, and a command uses one unless it merges.
 
@@ -51,4 +51,5 @@ The model has 1,673,542 states with three commands. A search with four was stopp
 - Two rotations of the operator's key that each reach a server still exclude each other.
 - A change that reached only an unreachable server takes effect when a later command finds it there.
 - A subscription uses one replica, so it has no quorum that could show a replacement.
+- A key that release 0.6.0 adds to a list with rounds has that list's version. If this release then issues a key from it, a second return to 0.6.0 and a rotation there break the issued key.
 - `key replace` of release 0.6.0 writes a time, so after a rotation by this release it selects the secrets from before that rotation.

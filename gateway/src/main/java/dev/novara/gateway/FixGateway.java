@@ -22,7 +22,6 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
-import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.IdleMode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -69,6 +68,7 @@ final class FixGateway implements AutoCloseable {
   FixGateway(
       ClusterConfig config,
       int index,
+      Credentials credentials,
       Function<Runnable, RelayFirmLink> linkFactory,
       Counters counters,
       boolean acceptsDataLoss)
@@ -79,7 +79,6 @@ final class FixGateway implements AutoCloseable {
     var dataLossOption = new DataLossOption(gateway.directory(), acceptsDataLoss);
     Map<SessionAgent, RelayFirmLink> linksByAgent = new HashMap<>();
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
-    Credentials credentials = keys.loadCredentials(Principal.ofGateway(index));
     var queries =
         new ReplicaQueries(
             () -> FeedQueries.create(credentials, config.getFeedAddresses(), QUERY_TIMEOUT),

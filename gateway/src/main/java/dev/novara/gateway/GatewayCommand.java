@@ -10,7 +10,9 @@ import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
@@ -50,8 +52,15 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
     var lock = ProcessLock.acquire(config.countersDirectory().resolve(name + ".lock"), name);
     var counters = Counters.create(config.getCountersPath(name));
     var threads = new AgentThreads();
-    BinaryGateway binary = BinaryGateway.start(config, index, counters, threads);
-    var fix = new FixGateway(config, index, binary::createFirmLink, counters, acceptsDataLoss);
+    // All connections share one key ring, because any of them can deliver the gateway's removal.
+    Credentials credentials =
+        KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofGateway(index));
+    credentials.setReplacementHandler(
+        cause -> AgentThreads.haltProcess(Thread.currentThread(), cause));
+    BinaryGateway binary = BinaryGateway.start(config, index, credentials, counters, threads);
+    var fix =
+        new FixGateway(
+            config, index, credentials, binary::createFirmLink, counters, acceptsDataLoss);
     counters.markReady();
     return () -> CloseHelper.closeAll(binary, fix, threads, lock);
   }

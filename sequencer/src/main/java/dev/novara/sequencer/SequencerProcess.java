@@ -189,7 +189,8 @@ public final class SequencerProcess implements AutoCloseable {
     if (shards.shardCount() == 0) {
       return null;
     }
-    if (keys.lacksGatewayKeys(config.gateways().size())) {
+    // The key of a later gateway can arrive with the member list, and its link waits for it.
+    if (keys.lacksGatewayKeys(1)) {
       // The local lanes need no gateway.
       eventLog.log(
           "serving no gateway, because public.keys lacks a gateway's key: run 'novara key add-gateways'");

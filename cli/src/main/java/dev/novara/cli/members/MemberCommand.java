@@ -113,7 +113,7 @@ public final class MemberCommand {
       change.publishChange();
     }
     System.out.printf(
-        "The old key of %s is revoked. Copy %s to each other host that uses it.%n",
+        "The old key of %s is revoked. Copy %s, and members of that directory, to each other host that uses the key.%n",
         name, KeyDirectory.open(config.keyDirectory()).getKeyPath(holder));
   }
 

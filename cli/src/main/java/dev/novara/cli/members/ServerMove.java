@@ -51,6 +51,10 @@ final class ServerMove {
     }
     ClusterConfig newConfig = clusterFile.validateChanges();
     checkOthersKeepTheirAddresses(config, newConfig, member);
+    if (member.role() == Role.SEQUENCER
+        && !Members.getHost(newConfig, member).equals(oldAddress.host())) {
+      checkLaneDirectoryIsUnused(newConfig);
+    }
     newAddress = getAddress(newConfig, member);
   }
 
@@ -103,6 +107,21 @@ final class ServerMove {
         throw new NovaraException(
             "%s shares its lanes with %s, so both move to %s; stop %s first"
                 .formatted(member.getName(), other.getName(), newAddress.host(), other.getName()));
+      }
+    }
+  }
+
+  /** A lane directory has a fixed count of sequencers, so none can join an existing one. */
+  private void checkLaneDirectoryIsUnused(ClusterConfig newConfig) {
+    for (Member other : Members.listLaneResponders(newConfig, member)) {
+      if (!other.equals(member) && !companions.contains(other)) {
+        throw new NovaraException(
+            "%s already uses %s on %s; first give %s and its guards another lane_directory, and CPUs that are free on that host"
+                .formatted(
+                    other.getName(),
+                    newConfig.sequencers().get(member.index()).laneDirectory(),
+                    Members.getHost(newConfig, member),
+                    member.getName()));
       }
     }
   }

@@ -16,7 +16,6 @@ import dev.novara.protocol.ingress.IngressShards;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
-import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.IdleMode;
@@ -67,12 +66,14 @@ public final class BinaryGateway implements AutoCloseable {
 
   /** The caller closes the result before {@code threads}. */
   public static BinaryGateway start(
-      ClusterConfig config, int index, Counters counters, AgentThreads threads) throws IOException {
+      ClusterConfig config,
+      int index,
+      Credentials credentials,
+      Counters counters,
+      AgentThreads threads)
+      throws IOException {
     ClusterConfig.Gateway gateway = config.gateways().get(index);
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
-    Credentials credentials = keys.loadCredentials(Principal.ofGateway(index));
-    credentials.setReplacementHandler(
-        cause -> AgentThreads.haltProcess(Thread.currentThread(), cause));
     IngressShards shards = IngressShards.from(config);
     SharedFiles files = SharedFiles.load(config, index);
     BinaryAcceptor acceptor =

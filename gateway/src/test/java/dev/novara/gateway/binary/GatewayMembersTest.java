@@ -11,21 +11,28 @@ import dev.novara.client.RemoteClient;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.config.ClusterFileEditor;
 import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.RemoteConfigs;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.ChildProcess;
 import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.FreePorts;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.cluster.launch.ServerCommands;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.VenueSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Changes the gateways of a running cluster. No sequencer restarts. */
+/** Changes the gateways of a running cluster. */
 final class GatewayMembersTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Member ADDED = new Member(Role.GATEWAY, 1);
@@ -34,10 +41,7 @@ final class GatewayMembersTest {
 
   @Test
   void firmTradesThroughAGatewayThatIsAddedRotatedAndReplaced() throws InterruptedException {
-    var options =
-        new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping())
-            .setGatewayLanes(List.of(0), 1);
-    try (var cluster = LocalCluster.start(options)) {
+    try (var cluster = LocalCluster.start(createOptions(1))) {
       runMemberCommand(cluster, "remove", "gateway0").assertUserError("last gateway");
       runMemberCommand(cluster, "add", "gateway").assertSuccess();
       ChildProcess gateway = startAddedGateway(cluster);
@@ -53,6 +57,51 @@ final class GatewayMembersTest {
       startAddedGateway(cluster);
       sendOrderUntilFinal(cluster);
     }
+  }
+
+  /** The sequencers have the cluster file of an addition, but not its member list. */
+  @Test
+  void sequencerWithoutTheKeyOfTheLastGatewayServesTheFirst() throws IOException {
+    try (var cluster = LocalCluster.start(createOptions(1))) {
+      List<Integer> ports = FreePorts.findPorts(2);
+      var clusterFile = new ClusterFileEditor(cluster.getConfigFile());
+      clusterFile.appendTable(
+          Role.GATEWAY,
+          List.of(
+              Map.entry("host", cluster.getConfig().gateways().getFirst().host()),
+              Map.entry("port", ports.getFirst()),
+              Map.entry("ingress_ports", ports.subList(1, 2)),
+              Map.entry("directory", "gateway-1")));
+      cluster.stopSequencers();
+      clusterFile.writeChanges();
+
+      Members.listByRole(cluster.getConfig(), Role.SEQUENCER).forEach(cluster::restart);
+
+      sendOrderUntilFinal(cluster);
+    }
+  }
+
+  @Test
+  void gatewayStopsIfOnlyAReplicaTellsItOfItsRemoval() throws IOException, InterruptedException {
+    try (var cluster = LocalCluster.start(createOptions(2))) {
+      cluster.stopSequencers();
+      // With another ingress port in its cluster file, the command does not reach the gateway.
+      Path file = cluster.getConfigFile();
+      int port = cluster.getConfig().gateways().getLast().ingressPorts().getFirst();
+      String text = Files.readString(file);
+      String changedText = text.replace("[" + port + "]", FreePorts.findPorts(1).toString());
+      assertThat(changedText).isNotEqualTo(text);
+      Files.writeString(file, changedText);
+
+      runMemberCommand(cluster, "remove", "gateway1").assertSuccess();
+
+      assertStops(cluster.getProcess(new Member(Role.GATEWAY, 1)));
+    }
+  }
+
+  private static LocalClusterOptions createOptions(int gatewayCount) {
+    return new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping())
+        .setGatewayLanes(List.of(0), gatewayCount);
   }
 
   private static CommandResult runMemberCommand(LocalCluster cluster, String action, String name) {

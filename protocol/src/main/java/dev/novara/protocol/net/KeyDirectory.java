@@ -229,14 +229,18 @@ public final class KeyDirectory {
   private void checkIsCurrent(Principal holder, PrivateKeyFile key, MemberList members) {
     MemberEntry entry = members.getEntry(holder);
     if (entry.version() == 0) {
-      checkMatch(
-          holder, key.getPublicKey(), publicFile.getValue(holder.getName() + AGREEMENT, KEY_BYTES));
+      if (!Arrays.equals(
+          key.getPublicKey(), publicFile.getValue(holder.getName() + AGREEMENT, KEY_BYTES))) {
+        throw new NovaraException(
+            "%s; if 'novara member' has changed that key, copy the current list to %s"
+                .formatted(describeMismatch(holder), directory.resolve(MemberFile.NAME)));
+      }
     } else if (entry.isRemoved()) {
       throw new NovaraException(
           "the operator has removed " + holder.getName() + " from the cluster");
     } else if (!key.isCurrent(getPublicKeys(members))) {
       throw new NovaraException(
-          "%s is revoked; copy the current one from the host that ran 'novara member', or repeat that command if it was interrupted"
+          "%s is revoked; copy the current one and members from the host that ran 'novara member', or repeat that command if it was interrupted"
               .formatted(getKeyPath(holder)));
     }
   }
@@ -479,7 +483,9 @@ public final class KeyDirectory {
 
   private Credentials readIssuedCredentials(Principal self, KeyFile file) {
     long keyStep = ByteBuffer.wrap(file.getValue(self.getName() + KEY_STEP, Long.BYTES)).getLong();
-    checkMatch(self, file.getValue(CLUSTER_ID, CLUSTER_ID_BYTES), clusterId);
+    if (!Arrays.equals(file.getValue(CLUSTER_ID, CLUSTER_ID_BYTES), clusterId)) {
+      throw new NovaraException(describeMismatch(self));
+    }
     Map<Principal, byte[]> pairKeys = new HashMap<>();
     for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
       Principal replica = Principal.ofReplica(index);
@@ -496,12 +502,9 @@ public final class KeyDirectory {
     return holder.getName() + "." + replica.getName();
   }
 
-  private void checkMatch(Principal self, byte[] keyFileValue, byte[] publicFileValue) {
-    if (!Arrays.equals(keyFileValue, publicFileValue)) {
-      throw new NovaraException(
-          "%s does not match %s: the files belong to different clusters, or one is damaged"
-              .formatted(getKeyPath(self), directory.resolve(PUBLIC_FILE_NAME)));
-    }
+  private String describeMismatch(Principal self) {
+    return "%s does not match %s: the files belong to different clusters, or one is damaged"
+        .formatted(getKeyPath(self), directory.resolve(PUBLIC_FILE_NAME));
   }
 
   private static void createKeys(

@@ -162,11 +162,15 @@ public final class MemberEditor implements AutoCloseable {
         isOperator
             ? MemberCodec.signMessage(operatorKey.getSigningKey(), verificationKey)
             : new byte[MemberCodec.SIGNATURE_BYTES];
+    long version = getChangeVersion();
     var key =
         new MemberEntry.Key(
-            getChangeVersion(), newKey.getPublicKey(), verificationKey, endorsement);
+            MemberVersions.createKeyVersion(version),
+            newKey.getPublicKey(),
+            verificationKey,
+            endorsement);
     proposeChange(
-        getList().getEntry(member).withKey(key, isNewServer, addresses),
+        getList().getEntry(member).withKey(version, key, isNewServer, addresses),
         isOperator ? newKey : operatorKey);
   }
 

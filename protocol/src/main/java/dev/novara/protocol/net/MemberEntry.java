@@ -30,7 +30,8 @@ public record MemberEntry(
   /**
    * The public keys of one key file.
    *
-   * @param version the version of the list that introduced them
+   * @param version the lowest key step that they cover, in the round of the list that introduced
+   *     them
    * @param endorsement for the operator, the previous key's signature of {@code verificationKey}
    */
   @SuppressWarnings("ArrayRecordComponent") // Keys are compared by their parts.
@@ -90,7 +91,7 @@ public record MemberEntry(
   }
 
   /** {@code newAddresses} become the newest addresses. */
-  MemberEntry withKey(Key key, boolean isNewServer, List<Address> newAddresses) {
+  MemberEntry withKey(long newVersion, Key key, boolean isNewServer, List<Address> newAddresses) {
     List<Address> allAddresses = new ArrayList<>(addresses);
     for (Address address : newAddresses) {
       allAddresses.remove(address);
@@ -98,8 +99,8 @@ public record MemberEntry(
     }
     return new MemberEntry(
         principal,
-        isNewServer ? key.version : serverId,
-        key.version,
+        isNewServer ? newVersion : serverId,
+        newVersion,
         false,
         Stream.concat(keys.stream(), Stream.of(key)).toList(),
         allAddresses);

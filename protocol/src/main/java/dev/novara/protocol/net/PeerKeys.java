@@ -3,6 +3,7 @@ package dev.novara.protocol.net;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.novara.protocol.net.Principal.Role;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,7 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A principal's keys with its peers, and their addresses, under one member list. Immutable. */
 final class PeerKeys {
-  private record Endpoint(Principal server, String host, int port) {}
+  private record Endpoint(Principal server, String host, int port) {
+    /** An IPv6 address has several notations. A host name is not resolved. */
+    Endpoint {
+      try {
+        host = InetAddress.ofLiteral(host).getHostAddress();
+      } catch (IllegalArgumentException _) {
+        // The host is a name.
+      }
+    }
+  }
 
   private final MemberList members;
   private final MemberState state;

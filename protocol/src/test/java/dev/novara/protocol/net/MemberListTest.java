@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -210,6 +211,58 @@ class MemberListTest extends MemberFixture {
       assertThat(loadCredentials(operatorHost, REPLICA).getPairKey(FIRM, keyStep))
           .isEqualTo(loadCredentials(operatorHost, FIRM).getPairKey(REPLICA, 0));
     }
+  }
+
+  /** Release 0.6.0 gives a new key the list's version plus 1, which must cover no issued key. */
+  @Test
+  void listVersionExceedsEveryKeyStepOfItsRound() {
+    for (Principal changed : List.of(REPLICA, Principal.OPERATOR)) {
+      MemberList list =
+          editList(
+              operatorHost,
+              () -> NOW_MICROS,
+              editor -> editor.changeKey(changed, false, List.of()));
+
+      assertThat(list.createKeyStep(NOW_MICROS + DAY_MICROS)).isLessThan(list.getVersion());
+    }
+  }
+
+  @Test
+  void keyStepExceedsAKeyVersionThatAnEarlierReleaseDerivedFromARound() {
+    long keyVersion = MemberVersions.createNextRound(0, NOW_MICROS) + 2;
+
+    assertThat(MemberVersions.createKeyStep(keyVersion, NOW_MICROS - DAY_MICROS) & ~1)
+        .isGreaterThan(keyVersion);
+  }
+
+  @Test
+  void formerIpv6AddressIsRedirectedInEveryNotation() {
+    replaceServer(
+        REPLICA,
+        new MemberEntry.Address("fd00::1", List.of(1, 2)),
+        new MemberEntry.Address("fd00::2", List.of(3, 4)));
+    Credentials sequencer = loadCredentials(operatorHost, SEQUENCER);
+
+    for (String host : List.of("fd00::1", "[FD00::1]", "fd00:0:0:0:0:0:0:1")) {
+      assertThat(sequencer.findCurrentAddress(REPLICA, new InetSocketAddress(host, 2)))
+          .isEqualTo(new InetSocketAddress("fd00::2", 4));
+    }
+  }
+
+  @Test
+  void refusalOfARotatedKeyBesideAnOldListNamesTheMembersFile() throws IOException {
+    Path host = copyHost();
+    rotateKey(operatorHost, REPLICA);
+    Files.copy(
+        operatorHost.resolve("replica2.key"),
+        host.resolve("replica2.key"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThatThrownBy(() -> loadCredentials(host, REPLICA))
+        .hasMessageContaining(host.resolve("members").toString());
+
+    Files.copy(operatorHost.resolve("members"), host.resolve("members"));
+
+    assertThat(loadCredentials(host, REPLICA).getPairKey(SEQUENCER, 0)).isNotNull();
   }
 
   @Test
