@@ -8,10 +8,12 @@ import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.LinkWriter;
 import dev.novara.protocol.ingress.UnbindCause;
+import dev.novara.protocol.net.MemberState;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class GatewayLink {
 
   private final int gatewayIndex;
 
+  private final @Nullable InetSocketAddress configuredAddress;
   private final Network network;
   private final IngressTiming timing;
   private final LinkWriter writer = new LinkWriter();
@@ -40,12 +43,13 @@ final class GatewayLink {
 
   GatewayLink(
       int gatewayIndex,
-      @Nullable InetSocketAddress address,
+      @Nullable InetSocketAddress configuredAddress,
       Network network,
       IngressTiming timing,
       long nowNanos) {
     this.gatewayIndex = gatewayIndex;
-    this.address = address;
+    this.configuredAddress = configuredAddress;
+    address = configuredAddress;
     this.network = network;
     this.timing = timing;
     retryNanos = nowNanos;
@@ -55,9 +59,21 @@ final class GatewayLink {
     return gatewayIndex;
   }
 
-  /** Without an address, it does not connect again. */
-  void setAddress(@Nullable InetSocketAddress address) {
-    this.address = address;
+  /**
+   * Selects no address for a removed gateway, and the listed one only for a gateway that the
+   * cluster file lacks. The network redirects a former address of a gateway that has moved.
+   */
+  void selectAddress(MemberState state, int shard) {
+    List<InetSocketAddress> listedAddresses = state.ingressAddresses().get(gatewayIndex);
+    if (listedAddresses != null && listedAddresses.isEmpty()) {
+      address = null;
+    } else if (configuredAddress == null
+        && listedAddresses != null
+        && shard < listedAddresses.size()) {
+      address = listedAddresses.get(shard);
+    } else {
+      address = configuredAddress;
+    }
   }
 
   LinkWriter getWriter() {

@@ -203,10 +203,7 @@ public final class IngressAgent implements Agent {
       links[links.length - 1] = new GatewayLink(links.length - 1, null, network, timing, nowNanos);
     }
     for (GatewayLink link : links) {
-      List<InetSocketAddress> addresses = state.ingressAddresses().get(link.getGatewayIndex());
-      if (addresses != null) {
-        link.setAddress(shard < addresses.size() ? addresses.get(shard) : null);
-      }
+      link.selectAddress(state, shard);
     }
   }
 
