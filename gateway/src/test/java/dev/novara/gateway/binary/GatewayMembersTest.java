@@ -72,12 +72,18 @@ final class GatewayMembersTest {
               Map.entry("port", ports.getFirst()),
               Map.entry("ingress_ports", ports.subList(1, 2)),
               Map.entry("directory", "gateway-1")));
+      // On a single host, a starting server would create the missing key. Nothing connects to a
+      // sequencer.
+      clusterFile.appendTable(
+          Role.SEQUENCER,
+          List.of(Map.entry("host", "192.0.2.1"), Map.entry("lane_directory", "lanes-2")));
       cluster.stopSequencers();
       clusterFile.writeChanges();
 
       Members.listByRole(cluster.getConfig(), Role.SEQUENCER).forEach(cluster::restart);
 
       sendOrderUntilFinal(cluster);
+      assertThat(cluster.getConfig().keyDirectory().resolve("gateway1.key")).doesNotExist();
     }
   }
 
