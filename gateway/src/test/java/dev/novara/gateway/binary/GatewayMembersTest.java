@@ -74,9 +74,10 @@ final class GatewayMembersTest {
               Map.entry("directory", "gateway-1")));
       // On a single host, a starting server would create the missing key. Nothing connects to a
       // sequencer.
-      clusterFile.appendTable(
-          Role.SEQUENCER,
-          List.of(Map.entry("host", "192.0.2.1"), Map.entry("lane_directory", "lanes-2")));
+      for (Role role : List.of(Role.SEQUENCER, Role.GUARD)) {
+        clusterFile.appendTable(
+            role, List.of(Map.entry("host", "192.0.2.1"), Map.entry("lane_directory", "lanes-2")));
+      }
       cluster.stopSequencers();
       clusterFile.writeChanges();
 
