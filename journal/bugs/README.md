@@ -488,6 +488,12 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A FIX order traded 15 s after it was sent](stale-order-trades-after-sequencer-pause.md)
 - [After a change of `tick_size`, a firm without any order could never log on](tick-size-change-locks-firm-out.md)
 - [A peer without a password could write lines to a gateway's log](tls-server-name-forges-log-line.md)
+- [A replica that moved to another IPv6 address never joined](moved-ipv6-replica-never-joins.md)
+- [A sequencer's move to another sequencer's host left both unable to start](moved-sequencer-breaks-lane-directory.md)
+- [A rehearsed restore stopped the live gateway](rehearsed-restore-captures-gateway.md)
+- [A removed gateway that was cut off did not stop](removed-gateway-keeps-running.md)
+- [No sequencer connected to a gateway that was brought back](returned-gateway-gets-no-sequencer.md)
+- [A standby that missed `member add gateway` served no gateway](sequencer-down-during-add-serves-no-gateway.md)
 
 ## Keys and grants
 
@@ -563,6 +569,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A replaced replica finalized a second history](reverted-replacement-loses-final-step.md)
 - [A rotation on a slow clock broke a firm's key](slow-clock-rotation-breaks-firm-key.md)
 - [`verify` trusted a member list of any signer](verify-trusts-foreign-member-list.md)
+- [After a return to 0.6.0, a key rotation broke the keys that 0.7.0 had issued](rollback-rotation-breaks-firm-key.md)
+- [A server that was down during `rotate-key` refused its new key](rotated-key-refused-after-downtime.md)
 
 ## Operations
 
