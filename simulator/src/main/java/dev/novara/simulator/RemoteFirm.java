@@ -114,6 +114,14 @@ final class RemoteFirm {
     clientId++;
   }
 
+  /** Sends a gateway record of the bound session. A {@code requestId} of 0 names no request. */
+  void sendRecord(long requestId) {
+    byte[] record = requireNonNull(records).createRecord(requestId, environment.random());
+    requireNonNull(connection)
+        .commands
+        .add(new GatewayService.SendRecord(token, new UnsafeBuffer(record)));
+  }
+
   private void poll() {
     environment.scheduler().scheduleAction(environment.drawNanos(2 * POLL_NANOS), this::poll);
     if (!isPolling) {
@@ -208,8 +216,7 @@ final class RemoteFirm {
           return;
         }
         boolean hasRequest = random.nextInt(3) > 0;
-        byte[] record = records.createRecord(hasRequest ? lastOrderId + 1 : 0, random);
-        current.commands.add(new GatewayService.SendRecord(token, new UnsafeBuffer(record)));
+        sendRecord(hasRequest ? lastOrderId + 1 : 0);
         if (!hasRequest) {
           continue;
         }

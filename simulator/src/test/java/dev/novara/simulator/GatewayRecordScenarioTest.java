@@ -10,14 +10,7 @@ import org.junit.jupiter.api.Test;
 class GatewayRecordScenarioTest {
   @Test
   void sequencerThatLeadsAgainLogsNoRecordOfItsEarlierEpoch() {
-    var environment =
-        new Environment(
-            new Scheduler(),
-            new SplittableRandom(1),
-            Profile.createSteady(Scenario.TWO_HOSTS, Scenario.NO_SNAPSHOTS, false, 1),
-            new Coverage(),
-            null);
-    try (var cluster = new Cluster(environment)) {
+    try (var cluster = new Cluster(createEnvironment())) {
       var remote = new RemoteTrading(cluster, 1, RemoteTrading.TIMEOUT_NANOS);
       remote.enableRecords();
       cluster.clients.forEach(Service::disable);
@@ -39,5 +32,31 @@ class GatewayRecordScenarioTest {
       remote.waitForNewFinalResults();
       assertThat(remote.recordHistories).map(RecordHistory::checkLog).allMatch(count -> count > 0);
     }
+  }
+
+  @Test
+  void recordWithoutARequestBecomesFinalOnAnIdleVenue() {
+    try (var cluster = new Cluster(createEnvironment())) {
+      var remote = new RemoteTrading(cluster, 1, 0);
+      remote.enableRecords();
+      cluster.clients.forEach(Service::disable);
+      remote.firms.forEach(firm -> firm.setOffering(false));
+      cluster.runFor(100 * MILLISECOND);
+      remote.drain();
+
+      remote.firms.getFirst().sendRecord(0);
+      remote.drain();
+
+      assertThat(remote.recordHistories.getFirst().checkLog()).isOne();
+    }
+  }
+
+  private static Environment createEnvironment() {
+    return new Environment(
+        new Scheduler(),
+        new SplittableRandom(1),
+        Profile.createSteady(Scenario.TWO_HOSTS, Scenario.NO_SNAPSHOTS, false, 1),
+        new Coverage(),
+        null);
   }
 }

@@ -72,8 +72,7 @@ class PlantedBugTest {
     "REQUEST_WITH_OLD_TOKEN, BUSY_APPLIED, false",
     "BOUND_BEFORE_FENCE_IS_FINAL, FINAL_CHANGED, false",
     "EARLY_CANCEL_ON_DISCONNECT, DISCONNECT: the orders of a remote firm, false",
-    "REQUEST_BEFORE_ITS_RECORD, DIVERGENCE: gateway record of step, true",
-    "NO_STEP_FOR_RECORDS, NO_PROGRESS, true"
+    "REQUEST_BEFORE_ITS_RECORD, DIVERGENCE: gateway record of step, true"
   })
   @SuppressWarnings("unchecked")
   void networkSeedsFindTheBug(PlantedBug bug, String pattern, boolean hasRecords) throws Exception {
@@ -82,17 +81,21 @@ class PlantedBugTest {
     assertThat(search.test(pattern, hasRecords)).isTrue();
   }
 
-  /** Whether 400 random seeds find it changes with each added access to shared memory. */
-  @Test
-  void recordScenarioFindsTheRecordsOfAnOldEpoch() throws Exception {
-    PlantedBugLoader.enableBug(PlantedBug.RECORDS_OF_AN_OLD_EPOCH);
+  /** Whether 400 random seeds find these changes with each added access to shared memory. */
+  @ParameterizedTest
+  @CsvSource({
+    "RECORDS_OF_AN_OLD_EPOCH, DIVERGENCE: gateway record .* is out of order, sequencerThatLeadsAgainLogsNoRecordOfItsEarlierEpoch",
+    "NO_STEP_FOR_RECORDS, NO_PROGRESS: .* all their results, recordWithoutARequestBecomesFinalOnAnIdleVenue"
+  })
+  void recordScenarioFindsTheBug(PlantedBug bug, String pattern, String methodName)
+      throws Exception {
+    PlantedBugLoader.enableBug(bug);
     Object test = createInLoader(GatewayRecordScenarioTest.class.getName());
-    var method =
-        test.getClass().getDeclaredMethod("sequencerThatLeadsAgainLogsNoRecordOfItsEarlierEpoch");
+    var method = test.getClass().getDeclaredMethod(methodName);
     method.setAccessible(true);
     assertThatThrownBy(() -> method.invoke(test))
         .cause()
-        .hasMessageMatching("(?s)DIVERGENCE: gateway record .* is out of order.*");
+        .hasMessageMatching("(?s)" + pattern + ".*");
   }
 
   /** Random seeds find these rarely. */
