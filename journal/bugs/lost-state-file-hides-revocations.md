@@ -13,10 +13,11 @@
 
 - **Found by:** An independent model tester.
 - **Symptom:** The default `onStepsRevoked` did nothing, so a program that had not overridden it kept an accepted order that a failover had revoked.
-- **Fix:** The default throws `RevokedStepsException` for an epoch that ended at or after the resume step, if the state is new, damaged, behind the resume point, or of a boot that ended without `close`. The state file keeps that step until the replay has ended, so the next client throws too.
+- **Fix:** With a resume step, the default throws `RevokedStepsException` for an epoch that ended at or after the resume step, if the state is new, damaged, behind the resume point, or of a boot that ended without `close`. The state file keeps that step until the replay has ended, so the next client throws too.
   A remote client does so in its first replay. A start without a state and without a resume step already ends in `EventGapException`.
 - **Rejected:** Throwing for every ended epoch would stop each client at a failover. Open results in the resume point lack all requests after it was stored. Throwing without a resume step, for a file of another boot that was not closed, stopped clients whose file was complete: one that was copied after a kill, or that an earlier release had written. A `TradingListener` does not throw, because the session's checkpoint holds only final positions.
 - **Cost:** A program that resumes a bare client must override the method, even if it stores only final results.
+- **Still open:** Without a resume step, a file that a power loss has made old hides them. `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAnOldStateFileWithoutAResumeStep` is expected to fail.
 - **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsWhoseStateIsLost` and `RemoteResumeTest.defaultListenerCannotMissTheRevokedStepsOfAnEarlierClient`.
 
 ## A stale state file still hid them

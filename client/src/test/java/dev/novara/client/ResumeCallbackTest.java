@@ -230,6 +230,25 @@ final class ResumeCallbackTest extends ClientStartFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a state file that a power loss has made old looks like a complete copy",
+      failure = "Expecting code to raise a throwable")
+  void defaultListenerCannotMissRevokedStepsOfAnOldStateFileWithoutAResumeStep() {
+    restOrder();
+    byte[] flushedBytes = state.toArray(ValueLayout.JAVA_BYTE);
+    client.offer(createOrder());
+    pollClient();
+    venue.reboot(1);
+    loseState();
+    state.copyFrom(MemorySegment.ofArray(flushedBytes));
+    state.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, 1);
+
+    client = venue.openClient(0, 0, state, _ -> {}, createOptions().setFeed(createFeed()));
+
+    assertThatThrownBy(this::settle).isInstanceOf(RevokedStepsException.class);
+  }
+
+  @Test
   void defaultListenerAcceptsRevokedStepsThatItsStateNamesOrThatPrecedeItsPoint() {
     ResumePoint point = leaveStepsOpen();
     venue.failOver(0, 1, 3);
