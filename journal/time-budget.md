@@ -96,3 +96,43 @@ The aim of twice the limit is missed, and the tuning gained a few percent in the
 | One disk serves all five replicas, so a quorum hides none of its stalls. Smaller blocks lowered the median of finality, but not its 99th percentile. | [What finality waits for](finality-tail.md) |
 
 The last three need other hardware: whole cores on one die, and a disk for each replica. The first two need a book and a round with fewer features in each step.
+
+## The round on its worst flows: `f3b245cf`
+
+These figures are of `scripts/compare-rounds DIRECTORY,timeline=true` on 20 virtual CPUs of a Zen 5, without replication. The rig is the engine's clock, so the stages are the intervals between the clock reads that a round has anyway.
+On this host k independent misses take about 220 + 7k ns. Each cell is the mean, and then p50, p90 and p99, in ns, of the rounds that won. The host has two states, probably with and without a busy second hardware thread on the round's core, so the open is given in both.
+
+| Flow and offered rate | Applied; BUSY | Steps | Tails and slots | Copy, book, responses | Compare-and-set | Commit to next sweep | Cutoff's age at the commit |
+|---|---|---|---|---|---|---|---|
+| `open`, 40M/s, fast state | 11.0M/s | 43 | 993: 962, 1,272, 1,603 | 1,616: 1,642, 2,063, 2,353 | 98 | 1,076: 681, 2,284, 2,854 | 3,871 |
+| `open`, 40M/s, slow state | 7.1M/s | 30 | 1,144: 1,061, 1,633, 2,353 | 1,510: 1,542, 2,073, 2,474 | 149 | 1,182: 671, 2,894, 4,858 | 3,686 |
+| `deep_book`, 40M/s | 2.1M/s | 12 | 1,186: 1,131, 1,632, 2,173 | 1,548: 1,532, 2,163, 2,724 | 161 | 2,097: 541, 7,701, 11,927 | 3,565 |
+| `open`, 2M/s, fast state | 2.4% | 2.6 | 520: 481, 681, 971 | 252: 190, 471, 871 | 66 | 339: 291, 441, 1,221 | 2,422 |
+| `open`, 2M/s, slow state | 14.5% | 2.9 | 578: 511, 812, 1,272 | 347: 231, 731, 1,352 | 79 | 440: 330, 601, 2,334 | 2,625 |
+| `deep_book`, 2M/s | 42% | 3.1 | 653: 610, 941, 1,382 | 670: 600, 1,312, 1,903 | 82 | 698: 341, 881, 6,670 | 3,008 |
+| The limit at 2M/s | 0 | | 460: two rounds of misses | 230 + 20 for each step | 20 | 0 | |
+
+The dependent rounds of misses are counted from the code, and agree with the profile's waits:
+
+| Part of a round | `open` | `deep_book` |
+|---|---|---|
+| The tails, and then the slots | 2 | 2 |
+| The targets' buckets | 1, in most rounds | 1, and its page walk |
+| A taker's makers, or a new order's leaf | Under 1 | 2 to 4 for each taker |
+| The notification and the step queue, which are stores | 1 | 1 |
+| Maintenance, after every second to fifth round | 2 | 2, then a walk of the trie for each survivor, and the splits |
+| **In all** | **4 without maintenance, and 6 with it** | **4 to 8 without, and 10 or more with it** |
+
+Each BUSY request is assigned to the duty cycle that shed it, in percent of all requests:
+
+| Flow and offered rate | No sweep for over 8 µs | A lost round, and the time after it | The planned cutoff | A long pause after a round | Idle work | A full round | Not yet visible |
+|---|---|---|---|---|---|---|---|
+| `open`, 2M/s, fast state | 0.8 | 0.4 | 0.1 | 0.5 | 0.4 | 0.3 | 0.1 |
+| `open`, 2M/s, slow state | 2.6 | 4.3 | 3.6 | 1.7 | 0.9 | 1.0 | 0.4 |
+| `open`, 5M/s, fast state | 0.6 | 0.2 | 0.2 | 0.2 | 0 | 0.4 | 0.1 |
+| `open`, 5M/s, slow state | 1.9 | 3.8 | 12.9 | 3.0 | 0 | 2.8 | 0.9 |
+| `old_targets`, 2M/s | 6.3 | 4.2 | 3.5 | 3.0 | 3.2 | 0.8 | 0.6 |
+| `deep_book`, 2M/s | 12.1 | 6.9 | 10.0 | 6.7 | 3.0 | 2.4 | 1.2 |
+
+The thread is never short of time at 2M/s. A request is lost when a round, the time after it and the next round together exceed about 4.4 µs. On the deep book the largest part is the maintenance, whose lumps take 7-12 µs:
+it causes the first, the fourth and the fifth column, and raises the mean from which the planner sheds in advance. The next largest is the planned cutoff, which sheds while the mean round still commits 1.2-1.8 µs before a guard would answer.

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import picocli.CommandLine;
@@ -80,10 +81,14 @@ public final class RoundComparison implements Callable<Integer> {
     CpuAffinity.restrictProcess(allowedCpus.subList(0, spareCount));
     runTurns(cpus, 0, warmUpTurnCount);
     long[][] previousTotals = runTurns(cpus, rates[0], warmUpTurnCount);
+    for (int index = 0; index < rigs.size(); index++) {
+      String unused = takeReport(index, 1);
+    }
     for (double rate : rates) {
       long[][] totals = runTurns(cpus, rate, turnCount);
       for (int index = 0; index < totals.length; index++) {
         printResult(variants.get(index), rate, totals[index], previousTotals[index]);
+        System.out.print(takeReport(index, totals[index][3] - previousTotals[index][3]));
       }
       previousTotals = totals;
     }
@@ -114,6 +119,13 @@ public final class RoundComparison implements Callable<Integer> {
                 Files.createTempDirectory(directory, "rig"));
     properties.forEach(property -> System.clearProperty(property[0]));
     return (BiFunction<Integer, long[], long[]>) rig;
+  }
+
+  /** The rig of an older build has no report. */
+  private String takeReport(int rigIndex, long requestCount) {
+    return rigs.get(rigIndex) instanceof LongFunction<?> reporter
+        ? (String) reporter.apply(requestCount)
+        : "";
   }
 
   /** Returns each rig's running totals after {@code count} more turns. */

@@ -32,19 +32,22 @@ import dev.novara.sequencer.round.RoundWarmUp;
 import dev.novara.sequencer.round.StepQueue;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One build's round, guards and clients in one process, with a consumer in place of replication.
  * {@link RoundComparison} loads one for each build, so its interface has only types of the JDK.
  */
-public final class RoundRig implements BiFunction<Integer, long[], long[]> {
+public final class RoundRig implements BiFunction<Integer, long[], long[]>, LongFunction<String> {
   /** The round, the queue's consumer and two guards. The generators follow them. */
   static final int SERVER_THREAD_COUNT = 4;
 
@@ -68,7 +71,9 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
   private final StepBatch steps = new StepBatch(BATCH_CAPACITY);
   private final EventBatch events = new EventBatch(BATCH_CAPACITY);
   private final OrderBook book;
-  private final RoundEngine engine;
+  private final Agent roundAgent;
+  private final @Nullable RoundTimeline timeline;
+  private final List<BusySampler> busySamplers = new ArrayList<>();
   private final List<Guard> guards;
   private final EventPublisher eventPublisher;
   private final FinalityRecord finality;
@@ -106,8 +111,11 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
     var gate = new AdmissionGate();
     gate.setStepLimit(Long.MAX_VALUE);
     var trace = CommitTrace.create(directory.resolve("trace"), TRACE_CAPACITY);
-    engine = new RoundEngine(control, lanes, 0, book, queue, gate, CLOCK, counters, trace);
+    timeline = Boolean.getBoolean("timeline") ? new RoundTimeline(control, book) : null;
+    NanoClock roundClock = timeline == null ? CLOCK : timeline;
+    var engine = new RoundEngine(control, lanes, 0, book, queue, gate, roundClock, counters, trace);
     engine.activate(1);
+    roundAgent = timeline == null ? engine : timeline.wrapEngine(engine);
     guards =
         IntStream.range(0, 2)
             .mapToObj(slot -> new Guard(control, slot, CLOCK, Counters.createInMemory(), null))
@@ -147,7 +155,7 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
   public long[] apply(Integer threadIndex, long[] turn) {
     long[] totals = new long[TOTAL_COUNT + 2 * drivers.length];
     if (threadIndex == 0) {
-      runAgent(engine, turn[1]);
+      runAgent(roundAgent, turn[1]);
       totals[0] = book.getLastStep();
       totals[1] = counters.getCounter(RoundCounters.ROUNDS).get();
       totals[2] = counters.getCounter(RoundCounters.LOST_ROUNDS).get();
@@ -167,8 +175,27 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
     return totals;
   }
 
+  /**
+   * Returns the report on the {@code requestCount} requests since the last call. It is empty unless
+   * the system property {@code timeline} was true.
+   */
+  @Override
+  public String apply(long requestCount) {
+    if (timeline == null) {
+      return "";
+    }
+    long[] busyNanos =
+        busySamplers.stream().flatMapToLong(BusySampler::takeTimestamps).sorted().toArray();
+    return TimelineReport.formatReport(
+        timeline.takeCycles(), busyNanos, requestCount / BusySampler.INTERVAL);
+  }
+
   private LaneClient openClient(
       LaneMemory memory, LaneListener listener, LaneClientOptions options) {
+    if (timeline != null) {
+      busySamplers.add(new BusySampler(listener));
+      listener = busySamplers.getLast();
+    }
     clients[memory.lane()] = new LaneClient(memory, CLOCK, listener, options);
     return clients[memory.lane()];
   }
