@@ -46,6 +46,7 @@
       <validValue name="CUTOFF">2</validValue>
       <validValue name="REQUESTS">3</validValue>
     </enum>
+    <type name="restoreId" primitiveType="int64" presence="optional" nullValue="0"/>
   </types>
 
   <!-- In both directions -->
@@ -80,6 +81,7 @@
     <field name="syncedFencingToken" id="21" type="int64"/>
     <field name="clockNanos" id="22" type="int64"/>
     <field name="snapshotStep" id="23" type="int64"/>
+    <field name="restoreId" id="24" type="restoreId" sinceVersion="9"/>
   </sbe:message>
   <sbe:message name="ReplicaIds" id="40">
     <field name="ids" id="1" type="replicaIds"/>
@@ -113,6 +115,7 @@
     <field name="replacedEpoch" id="2" type="int32"/>
     <field name="firstElection" id="3" type="Flag"/>
     <field name="electionTimeoutNanos" id="4" type="int64"/>
+    <field name="restoreId" id="5" type="restoreId" sinceVersion="9"/>
   </sbe:message>
   <sbe:message name="ConfirmRequest" id="11">
     <field name="epoch" id="1" type="int32"/>
@@ -121,6 +124,7 @@
   <sbe:message name="Join" id="12">
     <field name="epoch" id="1" type="int32"/>
     <field name="electionTimeoutNanos" id="2" type="int64"/>
+    <field name="restoreId" id="3" type="restoreId" sinceVersion="9"/>
   </sbe:message>
   <sbe:message name="Append" id="13">
     <field name="finalBlockIndex" id="1" type="int64"/>

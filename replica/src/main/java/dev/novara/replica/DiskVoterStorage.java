@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * that thread's own calls, so the voter never sees a half-finished task.
  */
 final class DiskVoterStorage implements VoterStorage {
-  /** Candidates are told apart by their epochs, so the stored promise names none. */
-  private static final long NO_CANDIDATE_ID = 0;
-
   private final ReplicaDirectory directory;
   private final BlockLog log;
   private final LogTail tail;
@@ -33,6 +30,7 @@ final class DiskVoterStorage implements VoterStorage {
   private LogPosition flushedPosition = LogPosition.START;
   private long submittedBlockIndex;
   private int storedPromise;
+  private long storedRestoreId;
   private boolean isMarkedEmpty;
   private boolean isBusy;
   private boolean isRewritingLog;
@@ -78,6 +76,7 @@ final class DiskVoterStorage implements VoterStorage {
   private void loadMetadata() {
     isBusy = false;
     storedPromise = directory.getMetadata().getPromisedEpoch();
+    storedRestoreId = directory.getMetadata().getRestoreId();
     isMarkedEmpty = directory.getMetadata().isEmpty();
   }
 
@@ -161,6 +160,11 @@ final class DiskVoterStorage implements VoterStorage {
   }
 
   @Override
+  public long getStoredRestoreId() {
+    return storedRestoreId;
+  }
+
+  @Override
   public boolean isMarkedEmpty() {
     return isMarkedEmpty;
   }
@@ -186,10 +190,10 @@ final class DiskVoterStorage implements VoterStorage {
   }
 
   @Override
-  public void beginPromise(int epoch) {
+  public void beginPromise(int epoch, long restoreId) {
     beginTask(
         () -> {
-          directory.getMetadata().storePromise(epoch, NO_CANDIDATE_ID);
+          directory.getMetadata().storePromise(epoch, restoreId);
           return true;
         });
   }

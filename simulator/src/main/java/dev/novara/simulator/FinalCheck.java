@@ -8,7 +8,6 @@ import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.simulator.FinalLog.Step;
 import dev.novara.simulator.Violation.Kind;
 import java.util.BitSet;
-import java.util.List;
 
 /** Demands progress of a cluster whose faults have ended, drains it and compares all histories. */
 final class FinalCheck {
@@ -124,7 +123,6 @@ final class FinalCheck {
                   cluster.sequencers.stream()
                       .anyMatch(sequencer -> sequencer.isWaitingBecauseOf(replica)))
           .forEach(ReplicaService::wipeDisk);
-      wipeDisksWithoutDisputedSteps();
     }
     boolean isWaiting =
         cluster.findActiveSequencer().isEmpty()
@@ -157,31 +155,6 @@ final class FinalCheck {
             .filter(other -> other != replica && other.hasState(ReplicaState.SYNCED))
             .count()
         >= Limits.QUORUM_SIZE;
-  }
-
-  /**
-   * Applies the logged remedy for disputed steps of this restore, if the other replicas of their
-   * quorum have lost data. The override follows.
-   */
-  private void wipeDisksWithoutDisputedSteps() {
-    List<ReplicaService> holders =
-        cluster.replicas.stream()
-            .filter(replica -> !replica.hasOldDisk() && replica.hasStartedIncarnation())
-            .toList();
-    List<ReplicaService> others =
-        cluster.replicas.stream().filter(replica -> !holders.contains(replica)).toList();
-    if (holders.stream().anyMatch(this::isDisputed)
-        && others.stream().allMatch(other -> other.hasOldDisk() || other.isReady())
-        && holders.size() + cluster.replicas.stream().filter(ReplicaService::isSuspect).count()
-            >= Limits.QUORUM_SIZE
-        && holders.size() < Limits.QUORUM_SIZE) {
-      others.forEach(ReplicaService::wipeDisk);
-      leaderlessCount = 0;
-    }
-  }
-
-  private boolean isDisputed(ReplicaService replica) {
-    return cluster.sequencers.stream().anyMatch(sequencer -> sequencer.isDisputingStepsOf(replica));
   }
 
   /**

@@ -53,6 +53,7 @@ final class ReplicaService extends Service {
   private final FinalLog finalLog;
   private final QuorumCheck quorumCheck;
   private final ReplicaIdentity identity;
+  private final long diskSeed;
   private final SimulatedDisk disk;
   private HostRecord hostRecord = HostRecord.createInMemory();
   private @Nullable Instance instance;
@@ -106,7 +107,8 @@ final class ReplicaService extends Service {
     this.finalLog = finalLog;
     this.quorumCheck = quorumCheck;
     identity = new ReplicaIdentity(CLUSTER_ID, host.getIndex(), settings.venue());
-    disk = new SimulatedDisk(environment.random().nextLong());
+    diskSeed = environment.random().nextLong();
+    disk = new SimulatedDisk(diskSeed);
     ReplicaDirectory.format(disk, identity);
   }
 
@@ -399,7 +401,7 @@ final class ReplicaService extends Service {
     disk.wipe();
     return ReplicaBackup.restoreBackup(
         backup,
-        List.of(new ReplicaBackup.Target(disk, identity)),
+        List.of(new ReplicaBackup.Target(disk, identity, diskSeed)),
         OptionalLong.empty(),
         StorageSettings.SIMULATION,
         () -> 0);

@@ -148,16 +148,11 @@ abstract class Service {
   }
 
   /**
-   * Returns whether the process's last explanation of an outage names the disputed or superseding
-   * steps of {@code replica}.
+   * Returns whether the process's last explanation of an outage names the superseding steps of
+   * {@code replica}.
    */
   final boolean isWaitingBecauseOf(Service replica) {
-    return isDisputingStepsOf(replica)
-        || waitMessage.contains(replica.name + ": it has the steps of a later restore");
-  }
-
-  final boolean isDisputingStepsOf(Service replica) {
-    return waitMessage.contains(replica.name + ": it has disputed steps after the restored ones");
+    return waitMessage.contains(replica.name + ": it has the steps of a later restore");
   }
 
   private void onExit() {

@@ -138,8 +138,7 @@ class RestoreScenarioTest {
       replicas.get(1).wipeDisk();
       restored.sequencers.forEach(Service::enable);
       restored.runFor(100 * Profile.MILLISECOND);
-      assertThat(restored.sequencers)
-          .allMatch(sequencer -> sequencer.isDisputingStepsOf(replicas.get(2)));
+      assertThat(restored.findActiveSequencer()).isEmpty();
 
       new FinalCheck(restored).run();
 

@@ -82,6 +82,7 @@ public final class Election {
   private final MessageWriter writer;
   private final int epoch;
   private final int replacedEpoch;
+  private final long restoreId;
   private final boolean isFirstElection;
   private final boolean acceptsDataLoss;
   private final long startNanos;
@@ -100,6 +101,7 @@ public final class Election {
       MessageWriter writer,
       int epoch,
       int replacedEpoch,
+      long restoreId,
       boolean isFirstElection,
       boolean acceptsDataLoss,
       long nowNanos) {
@@ -110,6 +112,7 @@ public final class Election {
     startNanos = nowNanos;
     ballots = new Ballot[sessions.length];
     this.replacedEpoch = replacedEpoch;
+    this.restoreId = restoreId;
     this.isFirstElection = isFirstElection;
     for (ReplicaSession session : sessions) {
       requestGrant(session);
@@ -127,6 +130,7 @@ public final class Election {
           .beginElectionRequest()
           .epoch(epoch)
           .replacedEpoch(replacedEpoch)
+          .restoreId(restoreId)
           .electionTimeoutNanos(settings.electionTimeoutNanos())
           .firstElection(MessageWriter.toFlag(isFirstElection));
       writer.sendTo(ballot.connection);
@@ -232,6 +236,10 @@ public final class Election {
       }
     }
     return token;
+  }
+
+  public long getRestoreId() {
+    return restoreId;
   }
 
   /** Returns the token of the confirmation round. */

@@ -9,16 +9,22 @@ import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.RestoreIds;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the {@link Incarnations incarnation} that three replicas share, and marks its members.
  * Epoch numbers and logs compare only within one incarnation, so a sequencer takes no grant, block
  * or final position from any other replica. It only asks that replica to join.
+ *
+ * <p>A replica that lacks the incarnation's first epoch is classified by its {@link RestoreIds
+ * restore id}. Only for a directory of release 0.6.0, which has none, do the counts of replicas
+ * decide.
  */
 public final class IncarnationSelector {
   /** {@code firstEntry} is null while no first epoch of {@code generation} is established. */
@@ -31,15 +37,24 @@ public final class IncarnationSelector {
    * @param statusCount the session's count of statuses at that time
    */
   private record Disk(
-      ReplicaSession session, Incarnation incarnation, boolean hasSteps, long statusCount) {
+      ReplicaSession session,
+      Incarnation incarnation,
+      long restoreId,
+      boolean hasSteps,
+      long statusCount) {
     static Disk of(ReplicaSession session) {
       int generation = Incarnations.getGeneration(session.getPromisedEpoch());
       EpochHistory.Entry first = session.getHistory().findFirstEntry(generation);
       return new Disk(
           session,
           new Incarnation(generation, first),
+          session.getRestoreId(),
           first != null && session.getLastStep() >= first.firstStep(),
           session.getStatusCount());
+    }
+
+    long getOwnEntry() {
+      return RestoreIds.getEntry(restoreId, session.getReplicaIndex());
     }
 
     boolean isUnused() {
@@ -149,6 +164,53 @@ public final class IncarnationSelector {
         getGeneration() > 0 && isFirstElection() ? getGeneration() : getGeneration() + 1);
   }
 
+  /**
+   * Returns the restore id for an election of {@code epoch}. In a first election, the boot id
+   * supplies the entry of a replica for which no member has one.
+   */
+  public long createRestoreId(int epoch) {
+    int generation = Incarnations.getGeneration(epoch);
+    if (generation == 0) {
+      return RestoreIds.NONE;
+    }
+    List<Disk> members =
+        disks.stream()
+            .filter(disk -> disk.session.isMember() && disk.incarnation.generation == generation)
+            .toList();
+    List<Disk> holders =
+        members.stream().filter(disk -> disk.incarnation.firstEntry != null).toList();
+    if (!holders.isEmpty()) {
+      return mergeRestoreIds(holders.stream());
+    }
+    long restoreId = mergeRestoreIds(members.stream());
+    for (Disk disk : disks) {
+      restoreId =
+          RestoreIds.fillEntries(
+              restoreId,
+              RestoreIds.createEntry(disk.session.getReplicaIndex(), disk.session.getBootId()));
+    }
+    return restoreId;
+  }
+
+  private static long mergeRestoreIds(Stream<Disk> sources) {
+    return sources.mapToLong(Disk::restoreId).reduce(RestoreIds.NONE, RestoreIds::fillEntries);
+  }
+
+  /**
+   * Without a first epoch, each disk contributes only its own entry, so that a minority cannot
+   * impose its id.
+   */
+  private long findRestoreId(Incarnation incarnation) {
+    if (incarnation.firstEntry != null) {
+      return mergeRestoreIds(disks.stream().filter(disk -> disk.incarnation.equals(incarnation)));
+    }
+    return disks.stream()
+        .filter(
+            disk -> disk.incarnation.generation == incarnation.generation && !disk.isMarkedEmpty())
+        .mapToLong(Disk::getOwnEntry)
+        .reduce(RestoreIds.NONE, RestoreIds::fillEntries);
+  }
+
   /** Returns whether no replica shows that an election of this incarnation has been won. */
   public boolean isFirstElection() {
     return selected != null && isFirstElection(selected);
@@ -217,28 +279,30 @@ public final class IncarnationSelector {
   }
 
   /**
-   * A first epoch with steps was final on three replicas. If three replicas of its generation lack
-   * it and have no steps, then it can be from an earlier restore of their backup. Generation 0 has
-   * no restore.
+   * A first epoch with steps was final on three replicas. It is established unless three replicas
+   * of its generation can be of another restore. Generation 0 has no restore.
    */
   private boolean isEstablished(Incarnation incarnation) {
     if (incarnation.firstEntry == null) {
       return false;
     }
     long holderCount = countHolders(incarnation);
-    long pendingCount =
+    long restoreId = findRestoreId(incarnation);
+    long otherCount =
         countDisks(
             disk ->
                 disk.incarnation.generation == incarnation.generation
                     && !disk.incarnation.equals(incarnation)
-                    && !disk.hasSteps
+                    && !RestoreIds.areOfSameRestore(disk.restoreId, restoreId)
+                    && (!disk.hasSteps
+                        || RestoreIds.areOfDifferentRestores(disk.restoreId, restoreId))
                     && !disk.isMarkedEmpty()
                     // A replica that was formatted by mistake is no evidence of a new cluster.
                     && disk.session.getPromisedEpoch() > 0);
     boolean hasSteps =
         countDisks(disk -> disk.hasSteps && disk.incarnation.equals(incarnation)) > 0;
     return holderCount >= Limits.QUORUM_SIZE
-        || (hasSteps && (incarnation.generation == 0 || pendingCount <= MINORITY_SIZE));
+        || (hasSteps && (incarnation.generation == 0 || otherCount <= MINORITY_SIZE));
   }
 
   /** Replicas without a first epoch could belong to either of two restores of one backup. */
@@ -272,12 +336,13 @@ public final class IncarnationSelector {
 
   /**
    * Every replica grants the first election, so only rolled-back ones are unused afterwards. Unless
-   * three are, the steps of {@code disk} may be final ones of this restore, which other replicas
-   * lost.
+   * three are, or its restore id differs, the steps of {@code disk} may be final ones of this
+   * restore, which other replicas lost.
    */
   private boolean mayBeLastCopy(Disk disk, Incarnation incarnation) {
     return incarnation.firstEntry == null
         && disk.incarnation.generation == incarnation.generation
+        && !isOfOtherRestore(disk, incarnation)
         && countDisks(other -> other.isUnused() && other.incarnation.equals(incarnation))
             <= MINORITY_SIZE;
   }
@@ -294,8 +359,16 @@ public final class IncarnationSelector {
           && hasGrantedLostElection(disk, incarnation);
     }
     EpochHistory.Entry first = incarnation.firstEntry;
-    return disk.incarnation.equals(incarnation)
-        || (!disk.hasSteps && (first == null || history.getLastEpoch() < first.epoch()));
+    if (first != null && disk.incarnation.equals(incarnation)) {
+      return true;
+    }
+    return !isOfOtherRestore(disk, incarnation)
+        && !disk.hasSteps
+        && (first == null || history.getLastEpoch() < first.epoch());
+  }
+
+  private boolean isOfOtherRestore(Disk disk, Incarnation incarnation) {
+    return RestoreIds.areOfDifferentRestores(disk.restoreId, findRestoreId(incarnation));
   }
 
   /**

@@ -3,9 +3,12 @@ package dev.novara.consensus.messages;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.consensus.codec.ControlRequestDecoder;
+import dev.novara.consensus.codec.ElectionRequestDecoder;
+import dev.novara.consensus.codec.JoinDecoder;
 import dev.novara.consensus.codec.MessageHeaderDecoder;
 import dev.novara.consensus.codec.PollReportDecoder;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
@@ -69,6 +72,9 @@ public final class MessageReader {
   /** Each message with appended fields has a case, with the offset of the first of them. */
   private static int getOldestBlockLength(MessageDecoderFlyweight decoder) {
     return switch (decoder.sbeTemplateId()) {
+      case ReplicaStatusDecoder.TEMPLATE_ID -> ReplicaStatusDecoder.restoreIdEncodingOffset();
+      case ElectionRequestDecoder.TEMPLATE_ID -> ElectionRequestDecoder.restoreIdEncodingOffset();
+      case JoinDecoder.TEMPLATE_ID -> JoinDecoder.restoreIdEncodingOffset();
       case SnapshotChunkDecoder.TEMPLATE_ID -> SnapshotChunkDecoder.finalBlockIndexEncodingOffset();
       case PollReportDecoder.TEMPLATE_ID -> PollReportDecoder.dueFirmsEncodingOffset();
       default -> decoder.sbeBlockLength();

@@ -325,6 +325,7 @@ public final class Proposer implements QuorumBarrier {
               writer,
               epoch,
               replacedEpoch,
+              incarnations.createRestoreId(epoch),
               incarnations.isFirstElection(),
               isForced,
               cycleNanos);

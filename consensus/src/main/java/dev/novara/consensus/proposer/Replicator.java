@@ -212,7 +212,11 @@ public final class Replicator {
         Stream created = createStream(sessions[index], connection);
         created.voteNanos = nowNanos;
         streams[index] = created;
-        writer.beginJoin().epoch(epoch).electionTimeoutNanos(settings.electionTimeoutNanos());
+        writer
+            .beginJoin()
+            .epoch(epoch)
+            .restoreId(election.getRestoreId())
+            .electionTimeoutNanos(settings.electionTimeoutNanos());
         writer.sendTo(connection);
         messageCount++;
       } else if (stream != null && stream.hasVoted()) {

@@ -29,7 +29,8 @@ public final class ReplicaSession {
     /** It has steps of a later generation, so the selected incarnation has been replaced. */
     SUPERSEDING,
     /**
-     * It has steps of this generation that three others lack: of this restore, or an earlier one.
+     * It has steps of this generation that three others lack, and no restore id shows whether they
+     * are of this restore.
      */
     DISPUTED,
     UNKNOWN
@@ -61,6 +62,7 @@ public final class ReplicaSession {
   private EpochHistory history = EpochHistory.EMPTY;
   private ReplicaState state = ReplicaState.EMPTY;
   private int promisedEpoch;
+  private long restoreId;
   private boolean isPreVoteGiven;
   private boolean isDiskFull;
   private boolean isBound;
@@ -224,6 +226,7 @@ public final class ReplicaSession {
     retryDelayNanos = settings.getHeartbeatIntervalNanos();
     state = MessageReader.toReplicaState(status.stateRaw());
     promisedEpoch = status.promisedEpoch();
+    restoreId = status.restoreId();
     isPreVoteGiven = status.preVoteRaw() == Flag.TRUE.value();
     isDiskFull = status.diskFullRaw() == Flag.TRUE.value();
     isBound = status.boundRaw() == Flag.TRUE.value();
@@ -353,6 +356,10 @@ public final class ReplicaSession {
 
   public int getPromisedEpoch() {
     return promisedEpoch;
+  }
+
+  public long getRestoreId() {
+    return restoreId;
   }
 
   public boolean isPreVoteGiven() {

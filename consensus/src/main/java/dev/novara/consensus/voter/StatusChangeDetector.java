@@ -18,6 +18,7 @@ public final class StatusChangeDetector {
   private @Nullable EpochHistory history;
   private @Nullable ReplicaState state;
   private int promisedEpoch;
+  private long restoreId;
 
   /** The first step of the promised generation. */
   private long firstStep;
@@ -36,6 +37,7 @@ public final class StatusChangeDetector {
         && history == session.getHistory()
         && state == session.getReportedState()
         && promisedEpoch == session.getPromisedEpoch()
+        && restoreId == session.getRestoreId()
         && hasSteps == session.getLastStep() >= firstStep) {
       return false;
     }
@@ -43,6 +45,7 @@ public final class StatusChangeDetector {
     history = session.getHistory();
     state = session.getReportedState();
     promisedEpoch = session.getPromisedEpoch();
+    restoreId = session.getRestoreId();
     EpochHistory.Entry first = history.findFirstEntry(Incarnations.getGeneration(promisedEpoch));
     firstStep = first == null ? Long.MAX_VALUE : first.firstStep();
     hasSteps = session.getLastStep() >= firstStep;

@@ -44,6 +44,7 @@ final class StatusPublisher {
   private ReplicaState sentState = ReplicaState.NULL_VAL;
   private FencingTokens sentTokens = FencingTokens.NONE;
   private int sentPromisedEpoch;
+  private long sentRestoreId;
   private int sentFinalEpoch;
   private boolean sentPreVote;
   private boolean sentBound;
@@ -89,6 +90,7 @@ final class StatusPublisher {
     if (history != sentHistory
         || voter.getState() != sentState
         || voter.getPromisedEpoch() != sentPromisedEpoch
+        || voter.getRestoreId() != sentRestoreId
         || voter.getFencingTokens() != sentTokens
         || voter.isPreVoteGiven() != sentPreVote
         || isBound != sentBound
@@ -98,6 +100,7 @@ final class StatusPublisher {
       sentHistory = history;
       sentState = voter.getState();
       sentPromisedEpoch = voter.getPromisedEpoch();
+      sentRestoreId = voter.getRestoreId();
       sentTokens = voter.getFencingTokens();
       sentPreVote = voter.isPreVoteGiven();
       sentBound = isBound;
@@ -130,6 +133,7 @@ final class StatusPublisher {
         .utcMicros(utcClock.microTime())
         .clockNanos(nowNanos)
         .promisedEpoch(sentPromisedEpoch)
+        .restoreId(sentRestoreId)
         .laneCount(venue.laneCount())
         .firmCount(venue.firmCount())
         .bookCapacity(venue.bookCapacity())

@@ -14,6 +14,7 @@ import dev.novara.consensus.messages.MessageReader;
 import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.RestoreIds;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network.Connection;
@@ -51,6 +52,12 @@ public final class Voter {
   private @Nullable Connection sequencer;
   private ReplicaState state;
   private int promisedEpoch;
+
+  /**
+   * The {@link RestoreIds restore id} of the promised generation. It is stored with the promise.
+   */
+  private long restoreId;
+
   private FencingTokens fencingTokens;
 
   /** Whether this replica is restarted, and the host record shows that its disk is current. */
@@ -66,6 +73,7 @@ public final class Voter {
   private boolean isOfOtherIncarnation;
 
   private EpochHistory sequencerHistory = EpochHistory.EMPTY;
+  private long sequencerRestoreId;
 
   /** The longer of this replica's election timeout and that of its sequencer. */
   private long silenceLimitNanos;
@@ -102,6 +110,7 @@ public final class Voter {
     state = getBootState();
     fencingTokens = hostRecord.getFencingTokens();
     promisedEpoch = Math.max(storage.getStoredPromise(), tail.getHistory().getLastEpoch());
+    restoreId = storage.getStoredRestoreId();
     // A format or a restore replaces the directory on purpose, and its first election counts all
     // five.
     if (state == ReplicaState.RESTARTED && !Incarnations.isInitialPromise(promisedEpoch)) {
@@ -144,7 +153,12 @@ public final class Voter {
   }
 
   void onElectionRequest(
-      Connection connection, int epoch, int replacedEpoch, boolean isFirstElection, long nowNanos) {
+      Connection connection,
+      int epoch,
+      int replacedEpoch,
+      long offeredRestoreId,
+      boolean isFirstElection,
+      long nowNanos) {
     boolean isHearingOther = sequencer != null && sequencer != connection && !isSequencerSilent();
     if (!isGrantable(epoch)
         || storage.isDiskFull()
@@ -156,7 +170,7 @@ public final class Voter {
         && !(isFirstElection && isOfPromisedGeneration(epoch))) {
       becomeEmpty(epoch);
     }
-    bind(connection, epoch, Phase.GRANTING, nowNanos);
+    bind(connection, epoch, offeredRestoreId, Phase.GRANTING, nowNanos);
   }
 
   private boolean isGrantable(int epoch) {
@@ -168,19 +182,26 @@ public final class Voter {
     writer.sendTo(connection);
   }
 
-  void onJoin(Connection connection, int epoch, EpochHistory history, long nowNanos) {
+  void onJoin(
+      Connection connection,
+      int epoch,
+      long offeredRestoreId,
+      EpochHistory history,
+      long nowNanos) {
     if (isIncarnationConflict(epoch, history)
         || (!isFenced(epoch) && storage.hasSnapshotOutside(history))) {
       refuseIncarnation(connection, epoch, history);
     } else if (!isFenced(epoch)) {
-      if (Incarnations.isInitialPromise(promisedEpoch) || !isOfPromisedGeneration(epoch)) {
+      if (Incarnations.isInitialPromise(promisedEpoch)
+          || !isOfPromisedGeneration(epoch)
+          || RestoreIds.areOfDifferentRestores(restoreId, offeredRestoreId)) {
         becomeEmpty(epoch);
       }
       if (sequencer != null && sequencer != connection && epoch == promisedEpoch) {
         // The sequencer has abandoned one of the two. If it uses the other, it must join again.
         sequencer.close();
       }
-      bind(connection, epoch, Phase.JOINING, nowNanos);
+      bind(connection, epoch, offeredRestoreId, Phase.JOINING, nowNanos);
       sequencerHistory = history;
     }
   }
@@ -381,8 +402,8 @@ public final class Voter {
       isEmptyMarkDue &= !storage.isMarkedEmpty();
       if (isEmptyMarkDue) {
         storage.beginEmptyMark(true);
-      } else if (connection != null && storage.getStoredPromise() < promisedEpoch) {
-        storage.beginPromise(promisedEpoch);
+      } else if (connection != null && !isPromiseDurable()) {
+        storage.beginPromise(promisedEpoch, restoreId);
       }
     }
     if (phase == Phase.JOINING && isPromiseDurable() && isLogDurable()) {
@@ -407,7 +428,7 @@ public final class Voter {
   }
 
   private boolean isPromiseDurable() {
-    return storage.getStoredPromise() >= promisedEpoch;
+    return storage.getStoredPromise() >= promisedEpoch && storage.getStoredRestoreId() == restoreId;
   }
 
   private boolean isLogDurable() {
@@ -431,6 +452,9 @@ public final class Voter {
       }
       isTruncating = true;
       storage.beginTruncation(commonIndex);
+    } else if (RestoreIds.areOfDifferentRestores(restoreId, sequencerRestoreId)) {
+      // The log has no block of the other restore any more. The join continues after the flush.
+      restoreId = sequencerRestoreId;
     } else {
       phase = Phase.JOINED;
       votedState = ReplicaState.NULL_VAL;
@@ -502,8 +526,15 @@ public final class Voter {
     writer.sendTo(connection);
   }
 
-  private void bind(Connection connection, int epoch, Phase nextPhase, long nowNanos) {
+  private void bind(
+      Connection connection, int epoch, long offeredRestoreId, Phase nextPhase, long nowNanos) {
     unbind();
+    sequencerRestoreId = offeredRestoreId;
+    if (!isOfPromisedGeneration(epoch)) {
+      restoreId = offeredRestoreId;
+    } else if (!RestoreIds.areOfDifferentRestores(restoreId, offeredRestoreId)) {
+      restoreId = RestoreIds.fillEntries(offeredRestoreId, restoreId);
+    }
     sequencer = connection;
     promisedEpoch = epoch;
     isOfOtherIncarnation = false;
@@ -593,6 +624,10 @@ public final class Voter {
 
   FencingTokens getFencingTokens() {
     return fencingTokens;
+  }
+
+  long getRestoreId() {
+    return restoreId;
   }
 
   long getBootId() {

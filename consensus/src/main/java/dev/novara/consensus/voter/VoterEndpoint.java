@@ -291,6 +291,7 @@ public final class VoterEndpoint implements Network.Handler {
             connection,
             electionRequest.epoch(),
             electionRequest.replacedEpoch(),
+            electionRequest.restoreId(),
             electionRequest.firstElectionRaw() == Flag.TRUE.value(),
             clock.nanoTime());
         voter.onSequencerTimeout(connection, electionRequest.electionTimeoutNanos());
@@ -305,6 +306,7 @@ public final class VoterEndpoint implements Network.Handler {
         voter.onJoin(
             connection,
             reader.readFields(join).epoch(),
+            join.restoreId(),
             getHistoryReceiver(connection).getHistory(),
             clock.nanoTime());
         voter.onSequencerTimeout(connection, join.electionTimeoutNanos());

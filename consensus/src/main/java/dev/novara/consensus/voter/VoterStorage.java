@@ -29,6 +29,9 @@ public interface VoterStorage {
 
   int getStoredPromise();
 
+  /** Returns the {@link dev.novara.protocol.RestoreIds restore id} of the stored promise. */
+  long getStoredRestoreId();
+
   /** Returns the durable flag of a replica that lost state and has not caught up since. */
   boolean isMarkedEmpty();
 
@@ -41,7 +44,7 @@ public interface VoterStorage {
 
   boolean isDiskFull();
 
-  void beginPromise(int epoch);
+  void beginPromise(int epoch, long restoreId);
 
   /** Discards the blocks after {@code lastBlockIndex}. All blocks must be flushed. */
   void beginTruncation(long lastBlockIndex);

@@ -24,6 +24,7 @@ class MemoryStorage implements VoterStorage, FetchHandler {
   private LogPosition flushedPosition = LogPosition.START;
   private long finalBlockIndex;
   private int promise;
+  private long restoreId;
   private boolean isMarkedEmpty;
   private @Nullable Runnable task;
 
@@ -45,6 +46,7 @@ class MemoryStorage implements VoterStorage, FetchHandler {
     var copy = new MemoryStorage(tailBytes, isMarkedEmpty);
     blocks.subList(0, (int) flushedPosition.blockIndex()).forEach(copy::append);
     copy.promise = promise;
+    copy.restoreId = restoreId;
     copy.finalBlockIndex = finalBlockIndex;
     copy.flush();
     return copy;
@@ -79,6 +81,11 @@ class MemoryStorage implements VoterStorage, FetchHandler {
   }
 
   @Override
+  public long getStoredRestoreId() {
+    return restoreId;
+  }
+
+  @Override
   public boolean isMarkedEmpty() {
     return isMarkedEmpty;
   }
@@ -104,8 +111,12 @@ class MemoryStorage implements VoterStorage, FetchHandler {
   }
 
   @Override
-  public void beginPromise(int epoch) {
-    task = () -> promise = epoch;
+  public void beginPromise(int epoch, long newRestoreId) {
+    task =
+        () -> {
+          promise = epoch;
+          restoreId = newRestoreId;
+        };
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.consensus.log.BlockBuffer;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.RestoreIds;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.List;
 import java.util.OptionalLong;
@@ -88,7 +89,7 @@ class ForcedElectionTest {
         };
     BlockBuffer blocks = cluster.cutPower(4).getTail().getBlocks();
     LongStream.rangeClosed(1, 6).forEach(index -> survivor.append(blocks.getBlock(index)));
-    survivor.beginPromise(1);
+    survivor.beginPromise(1, RestoreIds.NONE);
     survivor.flush();
     survivor.advanceFinalBlockIndex(6);
     cluster.startReplica(4, survivor);
@@ -111,7 +112,8 @@ class ForcedElectionTest {
       MemoryStorage survivor = cluster.cutPower(index);
       MemoryStorage storage =
           index == 4 ? survivor : new MemoryStorage(MemoryCluster.TAIL_BYTES, true);
-      storage.beginPromise(Incarnations.getInitialPromise(index == 4 ? 1 : generation) + 1);
+      storage.beginPromise(
+          Incarnations.getInitialPromise(index == 4 ? 1 : generation) + 1, RestoreIds.NONE);
       storage.flush();
       cluster.startReplica(index, storage);
     }

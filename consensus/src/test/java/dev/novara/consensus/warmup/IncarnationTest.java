@@ -12,11 +12,13 @@ import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.RestoreIds;
 import dev.novara.protocol.net.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restores, forced elections and formatted replicas. The backup holds two steps. */
 class IncarnationTest {
   private final ScriptedCluster cluster = ScriptedCluster.createServing();
+  private final SplittableRandom random = new SplittableRandom(1);
   private MemoryStorage backup;
 
   @BeforeEach
@@ -65,7 +68,7 @@ class IncarnationTest {
     var oldRecords = Map.copyOf(cluster.hostRecords);
     for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
       cluster.cutPower(index);
-      cluster.startReplica(index, createRestoredDisk());
+      cluster.startReplica(index, createRestoredDisk(index));
     }
     startServing();
     addFinalSteps(1);
@@ -103,20 +106,30 @@ class IncarnationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the only disk with steps could be from an earlier restore",
-      failure = "proposer serves")
   void theOnlyCopyOfTheFirstStepsAfterARestoreIsAdopted() {
+    List<MemoryStorage> grantedDisks = finalizeFirstStepAfterARestoreOnThreeReplicas();
+    cluster.wipeReplica(1);
+    cluster.hostRecords.remove(2);
+    replaceDisk(2, grantedDisks.get(2));
+    cluster.healLinks();
+
+    startServing();
+
+    assertThat(cluster.getFinalStep(0)).isEqualTo(3);
+  }
+
+  /** As in any cluster, two known losses and a reboot need the override. */
+  @Test
+  void forcedElectionKeepsTheOnlyCopyBesideAWipedAndAnUnusedDirectory() {
     finalizeFirstStepAfterARestoreOnThreeReplicas();
     cluster.wipeReplica(1);
     cluster.hostRecords.remove(2);
-    replaceDisk(2, createRestoredDisk());
+    replaceDisk(2, createRestoredDisk(2));
     cluster.healLinks();
 
-    Proposer proposer = cluster.startSequencer(0);
-    cluster.runTimeouts(50);
+    cluster.runUntil(cluster.startForcedSequencer(0, OptionalLong.empty())::isServing);
 
-    assertThat(proposer.isServing()).as("proposer serves").isTrue();
+    assertThat(cluster.getFinalStep(0)).isEqualTo(3);
   }
 
   @Test
@@ -124,7 +137,8 @@ class IncarnationTest {
     finalizeFirstStepAfterARestoreOnThreeReplicas();
     cluster.wipeReplica(1);
     cluster.hostRecords.remove(2);
-    replaceDisk(2, createRestoredDisk());
+    replaceDisk(2, createRestoredDisk(2));
+    clearRestoreIds();
     cluster.healLinks();
     MemoryStorage lastCopy = cluster.killReplica(0);
     cluster.startSequencer(0);
@@ -160,7 +174,7 @@ class IncarnationTest {
     createOldDisk(true);
     cluster.killSequencer(0);
     MemoryCluster.Replica paused = cluster.replicas.remove(0);
-    IntStream.range(1, 5).forEach(index -> replaceDisk(index, createRestoredDisk()));
+    IntStream.range(1, 5).forEach(index -> replaceDisk(index, createRestoredDisk(index)));
     cluster.replicas.put(0, paused);
     startServing();
     var network = new MemoryNetwork(Principal.OPERATOR, cluster.listeners, (_, _) -> true);
@@ -186,7 +200,23 @@ class IncarnationTest {
   @Test
   void twoRollbacksToTheRestoredDiskDoNotDropTheLastCopy() {
     finalizeFirstStepAfterARestoreOnThreeReplicas();
-    List.of(1, 2).forEach(index -> replaceDisk(index, createRestoredDisk()));
+    List.of(1, 2).forEach(index -> replaceDisk(index, createRestoredDisk(index)));
+    cluster.healLinks();
+
+    Proposer second = cluster.startSequencer(0);
+    cluster.runTimeouts(50);
+    assertThat(second.getElectionCount()).isZero();
+
+    cluster.killSequencer(0);
+    cluster.runUntil(cluster.startForcedSequencer(0, OptionalLong.empty())::isServing);
+    assertThat(cluster.getFinalStep(0)).isEqualTo(3);
+  }
+
+  @Test
+  void twoRollbacksWithoutRestoreIdsDoNotDropTheLastCopy() {
+    finalizeFirstStepAfterARestoreOnThreeReplicas();
+    List.of(1, 2).forEach(index -> replaceDisk(index, createRestoredDisk(index)));
+    clearRestoreIds();
     cluster.healLinks();
 
     Proposer second = cluster.startSequencer(0);
@@ -201,15 +231,25 @@ class IncarnationTest {
     assertThat(cluster.getFinalStep(0)).isEqualTo(3);
   }
 
-  @Test
-  void twoDisksOfAnEarlierRestoreAreNotAdoptedAfterAnInterruptedFirstElection() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoDisksOfAnEarlierRestoreAreNotAdoptedAfterAnInterruptedFirstElection(boolean hasIds) {
     MemoryStorage firstOldDisk = createOldDisk(true);
     MemoryStorage secondOldDisk = copyDisk(1);
     restoreBackupAndInterruptFirstElection();
     replaceDisk(0, firstOldDisk);
     replaceDisk(1, secondOldDisk);
 
-    assertStepsOfTwoReplicasAreDisputed();
+    if (hasIds) {
+      Proposer proposer = cluster.startSequencer(0);
+      cluster.runTimeouts(50);
+      assertThat(proposer.getElectionCount()).as("elections").isZero();
+      assertThat(cluster.messages)
+          .anyMatch(message -> message.contains("replica1: it is of another incarnation"));
+    } else {
+      clearRestoreIds();
+      assertStepsOfTwoReplicasAreDisputed();
+    }
 
     cluster.killSequencer(0);
     List.of(0, 1).forEach(cluster::wipeReplica);
@@ -218,9 +258,21 @@ class IncarnationTest {
   }
 
   @Test
-  void twoCopiesOfTheFirstStepsAfterARestoreAreKeptByTheLoggedRemedy() {
+  void twoCopiesOfTheFirstStepsAfterARestoreAreAdoptedBesideAnUnusedDirectory() {
     finalizeFirstStepAfterARestoreOnThreeReplicas();
-    replaceDisk(2, createRestoredDisk());
+    replaceDisk(2, createRestoredDisk(2));
+    cluster.healLinks();
+
+    startServing();
+
+    assertThat(cluster.getFinalStep(0)).isEqualTo(3);
+  }
+
+  @Test
+  void twoCopiesWithoutRestoreIdsAreKeptByTheLoggedRemedy() {
+    finalizeFirstStepAfterARestoreOnThreeReplicas();
+    replaceDisk(2, createRestoredDisk(2));
+    clearRestoreIds();
     cluster.healLinks();
 
     assertStepsOfTwoReplicasAreDisputed();
@@ -242,10 +294,50 @@ class IncarnationTest {
     assertThat(cluster.getFinalStep(0)).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void epochStartOfAnEarlierRestoreOrForcedElectionIsNotAdopted(boolean isForced) {
+    if (isForced) {
+      cluster.killSequencer(0);
+      List.of(2, 3, 4).forEach(cluster::wipeReplica);
+      cluster.runUntil(cluster.startForcedSequencer(0, OptionalLong.empty())::isServing);
+      cluster.runTimeouts(1);
+    } else {
+      restoreBackup();
+      startServing();
+    }
+    long firstIncarnation = getIncarnation();
+    MemoryStorage diskWithoutSteps = copyDisk(0);
+    addFinalSteps(5);
+    MemoryStorage diskWithSteps = copyDisk(1);
+    restoreBackupAndInterruptFirstElection();
+    replaceDisk(0, diskWithoutSteps);
+    startServing();
+    assertThat(getIncarnation()).isNotEqualTo(firstIncarnation);
+
+    cluster.killSequencer(0);
+    replaceDisk(1, diskWithSteps);
+    startServing();
+
+    assertThat(cluster.getFinalStep(0)).isEqualTo(2);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the first disk gives both restores the same incarnation id",
-      failure = "final step")
+  void grantedDiskOfAnEarlierRestoreIsEmptyUntilItHasTheNewRestoreId() {
+    restoreBackupAndInterruptFirstElection();
+    MemoryStorage oldDisk = copyDisk(0);
+    startServing();
+    restoreBackup();
+    startServing();
+    replaceDisk(0, oldDisk);
+
+    cluster.runUntil(oldDisk::isMarkedEmpty);
+    cluster.runUntil(() -> cluster.isSynced(0));
+
+    assertThat(oldDisk.getStoredRestoreId()).isEqualTo(copyDisk(1).getStoredRestoreId());
+  }
+
+  @Test
   void diskOfAnEarlierRestoreIsRefusedAfterItsEpochStartWasAdopted() {
     restoreBackup();
     startServing();
@@ -321,7 +413,7 @@ class IncarnationTest {
     createOldDisk(true);
     cluster.partition(0, 0, 1, 2, 3, 4);
     for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
-      replaceDisk(index, createRestoredDisk());
+      replaceDisk(index, createRestoredDisk(index));
     }
     Proposer restored = cluster.startSequencer(1);
     cluster.runUntil(restored::isServing);
@@ -445,22 +537,35 @@ class IncarnationTest {
     return copyDisk(0);
   }
 
-  private void finalizeFirstStepAfterARestoreOnThreeReplicas() {
+  /** Returns the disks from between the grants and the first epoch. */
+  private List<MemoryStorage> finalizeFirstStepAfterARestoreOnThreeReplicas() {
     restoreBackup();
     cluster.hostRecords.clear();
     Proposer first = cluster.startSequencer(0);
     cluster.runUntil(() -> first.getRole().compareTo(Proposer.Role.CANDIDATE) > 0);
+    List<MemoryStorage> grantedDisks = IntStream.range(0, 5).mapToObj(this::copyDisk).toList();
     cluster.partition(0, 3, 4);
     cluster.runUntil(first::isServing);
     addFinalSteps(1);
     cluster.killSequencer(0);
     List.of(0, 3, 4).forEach(index -> cluster.startReplica(index, cluster.cutPower(index)));
+    return grantedDisks;
+  }
+
+  /** Leaves the disks as release 0.6.0 writes them. */
+  private void clearRestoreIds() {
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      MemoryStorage storage = cluster.killReplica(index);
+      storage.beginPromise(storage.getStoredPromise(), RestoreIds.NONE);
+      storage.flush();
+      cluster.startReplica(index, storage);
+    }
   }
 
   private void restoreBackup() {
     cluster.killSequencer(0);
     for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
-      replaceDisk(index, createRestoredDisk());
+      replaceDisk(index, createRestoredDisk(index));
     }
   }
 
@@ -477,9 +582,10 @@ class IncarnationTest {
     cluster.killSequencer(0);
   }
 
-  private MemoryStorage createRestoredDisk() {
+  private MemoryStorage createRestoredDisk(int index) {
     MemoryStorage storage = backup.copyDurableState(MemoryCluster.TAIL_BYTES);
-    storage.beginPromise(Incarnations.getInitialPromise(1));
+    storage.beginPromise(
+        Incarnations.getInitialPromise(1), RestoreIds.createEntry(index, random.nextLong()));
     storage.flush();
     return storage;
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *  8  i64  revision
  * 16  i64  cluster id
  * 24  i32  replica index, lanes, firms, book capacity
- * 40  i64  promised candidate id
+ * 40  i64  restore id
  * 48  i32  promised epoch
  * 52  u8   empty flag
  * 53  u8   log flag: a segment was flushed, so a directory without one is damaged
@@ -30,7 +30,7 @@ public record MetadataRecord(
     long revision,
     ReplicaIdentity identity,
     int promisedEpoch,
-    long promisedCandidateId,
+    long restoreId,
     boolean isEmpty,
     boolean hasLog,
     LogBounds bounds) {
@@ -43,16 +43,15 @@ public record MetadataRecord(
       long revision,
       ReplicaIdentity identity,
       int promisedEpoch,
-      long promisedCandidateId,
+      long restoreId,
       boolean isEmpty,
       boolean hasLog) {
-    this(
-        revision, identity, promisedEpoch, promisedCandidateId, isEmpty, hasLog, LogBounds.UNKNOWN);
+    this(revision, identity, promisedEpoch, restoreId, isEmpty, hasLog, LogBounds.UNKNOWN);
   }
 
   public MetadataRecord withBounds(LogBounds newBounds) {
     return new MetadataRecord(
-        revision, identity, promisedEpoch, promisedCandidateId, isEmpty, hasLog, newBounds);
+        revision, identity, promisedEpoch, restoreId, isEmpty, hasLog, newBounds);
   }
 
   /** Returns null if the page at {@code offset} is invalid. */
@@ -99,7 +98,7 @@ public record MetadataRecord(
     buffer.putInt(28, identity.venue().laneCount(), LITTLE_ENDIAN);
     buffer.putInt(32, identity.venue().firmCount(), LITTLE_ENDIAN);
     buffer.putInt(36, identity.venue().bookCapacity(), LITTLE_ENDIAN);
-    buffer.putLong(40, promisedCandidateId, LITTLE_ENDIAN);
+    buffer.putLong(40, restoreId, LITTLE_ENDIAN);
     buffer.putInt(48, promisedEpoch, LITTLE_ENDIAN);
     buffer.putByte(52, (byte) (isEmpty ? 1 : 0));
     buffer.putByte(53, (byte) (hasLog ? 1 : 0));

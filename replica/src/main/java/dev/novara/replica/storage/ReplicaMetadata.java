@@ -112,28 +112,29 @@ public final class ReplicaMetadata {
     return current.promisedEpoch();
   }
 
+  /** Returns the {@link dev.novara.protocol.RestoreIds restore id} of the promised generation. */
+  public long getRestoreId() {
+    return current.restoreId();
+  }
+
   /** Returns whether the replica lost state and has not caught up since. */
   public boolean isEmpty() {
     return current.isEmpty();
   }
 
   /** Durable on return. May be repeated after a {@link DiskFullException}. */
-  public synchronized void storePromise(int epoch, long candidateId) {
+  public synchronized void storePromise(int epoch, long restoreId) {
     if (epoch < current.promisedEpoch()) {
       throw new IllegalArgumentException(
           "epoch " + epoch + " is below the promised epoch " + current.promisedEpoch());
     }
-    storeCopies(epoch, candidateId, current.isEmpty(), current.hasLog(), current.bounds());
+    storeCopies(epoch, restoreId, current.isEmpty(), current.hasLog(), current.bounds());
   }
 
   /** Durable on return. May be repeated after a {@link DiskFullException}. */
   public synchronized void storeEmptyFlag(boolean isEmpty) {
     storeCopies(
-        current.promisedEpoch(),
-        current.promisedCandidateId(),
-        isEmpty,
-        current.hasLog(),
-        current.bounds());
+        current.promisedEpoch(), current.restoreId(), isEmpty, current.hasLog(), current.bounds());
   }
 
   public LogBounds getBounds() {
@@ -144,8 +145,7 @@ public final class ReplicaMetadata {
   synchronized void updateBounds(UnaryOperator<LogBounds> update) {
     LogBounds bounds = update.apply(current.bounds());
     if (!bounds.equals(current.bounds()) || !current.hasLog()) {
-      storeCopies(
-          current.promisedEpoch(), current.promisedCandidateId(), current.isEmpty(), true, bounds);
+      storeCopies(current.promisedEpoch(), current.restoreId(), current.isEmpty(), true, bounds);
     }
   }
 
@@ -170,13 +170,13 @@ public final class ReplicaMetadata {
   }
 
   private void storeCopies(
-      int epoch, long candidateId, boolean isEmpty, boolean hasLog, LogBounds bounds) {
+      int epoch, long restoreId, boolean isEmpty, boolean hasLog, LogBounds bounds) {
     if (failure != null) {
       throw failure;
     }
     var updated =
         new MetadataRecord(
-            ++lastRevision, current.identity(), epoch, candidateId, isEmpty, hasLog, bounds);
+            ++lastRevision, current.identity(), epoch, restoreId, isEmpty, hasLog, bounds);
     encodeSlot(updated, buffer);
     try {
       buffer.write(file, marginBytes + (long) nextSlotIndex * slotStrideBytes, SLOT_BYTES);

@@ -79,8 +79,7 @@ class FormatFixtureTest {
     ReplicaDirectory directory = BlockChain.openDirectory(StoredBytes.createDisk(files));
     assertThat(directory.getRecoveryReport().outcome()).isEqualTo(Outcome.INTACT);
     assertThat(directory.getMetadata().getPromisedEpoch()).isEqualTo(7);
-    assertThat(
-            MetadataRecord.decode(new UnsafeBuffer(files.get("metadata")), 0).promisedCandidateId())
+    assertThat(MetadataRecord.decode(new UnsafeBuffer(files.get("metadata")), 0).restoreId())
         .isEqualTo(-5);
     assertThat(directory.getLog().getEpochHistory())
         .isEqualTo(EpochHistory.EMPTY.withEpoch(3, 1, 1).withEpoch(7, 422, 9));

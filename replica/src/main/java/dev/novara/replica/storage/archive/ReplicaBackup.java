@@ -3,6 +3,7 @@ package dev.novara.replica.storage.archive;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.RestoreIds;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.DirectoryInspection;
@@ -28,6 +29,7 @@ import dev.novara.replica.storage.log.Segment;
 import dev.novara.replica.storage.log.SegmentChain;
 import dev.novara.replica.storage.log.SegmentReader;
 import dev.novara.replica.storage.snapshot.SnapshotStore;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
@@ -45,8 +47,16 @@ public final class ReplicaBackup {
   /** The replica that wrote a directory, and the epoch that it has promised. */
   public record Origin(ReplicaIdentity identity, int promisedEpoch) {}
 
-  /** A directory to restore. */
-  public record Target(Disk disk, ReplicaIdentity identity) {}
+  /**
+   * A directory to restore.
+   *
+   * @param randomValue the source of the directory's entry in the {@link RestoreIds restore id}
+   */
+  public record Target(Disk disk, ReplicaIdentity identity, long randomValue) {
+    public Target(Disk disk, ReplicaIdentity identity) {
+      this(disk, identity, new SecureRandom().nextLong());
+    }
+  }
 
   /**
    * What the replicas, or the directories of stopped ones, showed when a backup began.
@@ -100,7 +110,8 @@ public final class ReplicaBackup {
           copyFiles(replica, backup);
           // It is read after the log, so that the promise covers the log's epochs.
           MetadataRecord stored = readMetadata(replica);
-          createMetadata(backup, identity, stored.promisedEpoch(), stored.hasLog());
+          createMetadata(
+              backup, identity, stored.promisedEpoch(), stored.restoreId(), stored.hasLog());
           DirectoryInspection.Log verified =
               BackupVerifier.verifyFiles(backup, "the copy of " + replica.getLocation()).log();
           SegmentChain.read(backup)
@@ -161,7 +172,9 @@ public final class ReplicaBackup {
             LogRecovery copiedLog = copyLog(backup, target.disk, snapshot);
             completeLog(
                 target.disk, copiedLog, continuation, contents.finalBlockIndex, settings, clock);
-            createMetadata(target.disk, target.identity, promise, true);
+            long restoreId =
+                RestoreIds.createEntry(target.identity.replicaIndex(), target.randomValue);
+            createMetadata(target.disk, target.identity, promise, restoreId, true);
             String location = "the copy of " + backup.getLocation();
             DirectoryInspection.Log log = BackupVerifier.verifyFiles(target.disk, location).log();
             if (log.lastBlockIndex() != contents.finalBlockIndex
@@ -497,10 +510,11 @@ public final class ReplicaBackup {
   }
 
   private static void createMetadata(
-      Disk disk, ReplicaIdentity identity, int promisedEpoch, boolean hasLog) {
+      Disk disk, ReplicaIdentity identity, int promisedEpoch, long restoreId, boolean hasLog) {
     ReplicaMetadata.createFile(
         disk,
-        new MetadataRecord(BackupManifest.COPY_REVISION, identity, promisedEpoch, 0, false, hasLog)
+        new MetadataRecord(
+                BackupManifest.COPY_REVISION, identity, promisedEpoch, restoreId, false, hasLog)
             .withBounds(LogBounds.measure(disk)));
   }
 
