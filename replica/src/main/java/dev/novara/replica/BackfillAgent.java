@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the blocks that a replica has skipped by starting at a peer's snapshot: into its log, or
- * into its archive if they were pruned. It has a network of its own and writes on its own thread,
+ * into its archive if they were pruned. While it is idle, it verifies the older snapshots. It has a network of its own and writes on its own thread,
  * so it delays no vote.
  */
 final class BackfillAgent implements Agent, AutoCloseable {
@@ -126,7 +126,12 @@ final class BackfillAgent implements Agent, AutoCloseable {
       if (archivePass != null) {
         return continueArchivePass(archivePass);
       }
-      return attempt == null ? 0 : attempt.doWork();
+      if (attempt != null) {
+        return attempt.doWork();
+      }
+      // It counts as no work, so that the reads are spread out.
+      directory.verifyNextSnapshot();
+      return 0;
     } catch (DiskFullException exception) {
       return postponeFetch(exception);
     } catch (DiskFailureException | ArchiveFailureException exception) {

@@ -1,5 +1,6 @@
 package dev.novara.replica;
 
+import dev.novara.protocol.NovaraException;
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.warmup.ElectionWarmUp;
@@ -196,8 +197,9 @@ public final class ReplicaProcess implements AutoCloseable {
     try {
       if (Files.isDirectory(archive)) {
         PrivateDirectories.removeOthersPermissions(archive);
+        new FileSystemDisk(replicaDirectory).markExternalArchive();
       }
-    } catch (IOException exception) {
+    } catch (IOException | NovaraException exception) {
       System.getLogger(ReplicaProcess.class.getName())
           .log(Level.WARNING, "cannot protect the archive: " + exception.getMessage());
     }

@@ -1,5 +1,12 @@
 package dev.novara.simulator;
 
+import dev.novara.replica.storage.log.LogDamageException;
+import dev.novara.replica.storage.disk.PageBuffer;
+import dev.novara.replica.storage.disk.Disk;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import dev.novara.replica.storage.snapshot.SnapshotStore;
+import dev.novara.replica.storage.disk.FileNames;
+import dev.novara.protocol.block.BlockHeader;
 import static dev.novara.simulator.BackfillScenarioTest.catchUpFromBackfillingPeer;
 import static dev.novara.simulator.BackfillScenarioTest.createLongLog;
 import static dev.novara.simulator.BackfillScenarioTest.wipeUntilSynced;
@@ -170,6 +177,64 @@ class ArchiveBackfillScenarioTest {
         waitForCopy(scenario, replica);
         assertHasBlocksFrom(1, scenario, replica);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoReplicasWithDamagedSnapshotsOfAPrunedLogVoteAfterAPowerLoss(boolean isNewestIntact) {
+    try (Scenario scenario = createPrunedLog(1)) {
+      Cluster cluster = scenario.cluster;
+      cluster.hosts.forEach(cluster::cutPower);
+      for (ReplicaService replica : scenario.getReplicas(0, 1)) {
+        SimulatedDisk disk = replica.getDisk();
+        List<Long> indexes = FileNames.listNumbers(disk, FileNames.SNAPSHOT_SUFFIX);
+        assertThat(indexes).hasSizeGreaterThan(1);
+        indexes.stream()
+            .limit(indexes.size() - (isNewestIntact ? 1 : 0))
+            .forEach(index -> disk.flipBit(SnapshotStore.formatName(index), 300));
+      }
+      cluster.hosts.forEach(cluster::restorePower);
+
+      scenario.checkPromises();
+
+      assertThat(scenario.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isZero();
+      for (ReplicaService replica : scenario.getReplicas(0, 1)) {
+        waitForCopy(scenario, replica);
+        assertHasBlocksFrom(1, scenario, replica);
+      }
+    }
+  }
+
+  @Test
+  void damageToTheSameBlockOnEveryReplicaIsNoPrune() {
+    try (Scenario scenario = createLongLog(1)) {
+      List<ReplicaService> replicas = scenario.cluster.replicas;
+      BlockHeader block = scenario.cluster.finalLog.getBlocks().get(5);
+      replicas.forEach(replica -> damageBlock(replica, block));
+      try (var reader = replicas.getFirst().getLog().newReader()) {
+        assertThatThrownBy(() -> { reader.seekBlock(block.getBlockIndex()); reader.readFlushedBlock(); })
+            .isInstanceOf(LogDamageException.class);
+      }
+
+      scenario.runMillis(1000);
+
+      assertThat(replicas).allMatch(ReplicaService::isBackfilling);
+    }
+  }
+
+  private static void damageBlock(ReplicaService replica, BlockHeader block) {
+    var header = new byte[128];
+    block.getBuffer().getBytes(block.getOffset(), header);
+    SimulatedDisk disk = replica.getDisk();
+    String name = replica.getLog().getSegments().stream().filter(segment -> segment.base().blockIndex() < block.getBlockIndex()).toList().getLast().getFileName();
+    try (Disk.File file = disk.open(name, Disk.Mode.READ);
+        var buffer = new PageBuffer(disk, (int) file.getSize())) {
+      var content = new byte[buffer.read(file, 0, (int) file.getSize())];
+      buffer.getBytes().getBytes(0, content);
+      int offset = new String(content, ISO_8859_1).indexOf(new String(header, ISO_8859_1));
+      assertThat(offset).isPositive();
+      disk.flipBit(name, 8L * (offset + header.length));
     }
   }
 

@@ -33,7 +33,7 @@ final class BackupFinality {
 
   /**
    * Returns the status that a replica would report after a start on {@code disk}, as far as a
-   * backup needs it. It is empty unless that is the intact directory of replica {@code index}.
+   * backup needs it. It is empty unless that is a directory of replica {@code index} with the end of its log.
    */
   ReplicaStatus readStoredStatus(Disk disk, int index) {
     try {
@@ -41,7 +41,7 @@ final class BackupFinality {
       var log = new StoredLog(disk);
       ReplicaIdentity own = origin.identity();
       if (!stored.identity().equals(new ReplicaIdentity(own.clusterId(), index, own.venue()))
-          || log.findLossDefect() != null) {
+          || log.hasLostEnd()) {
         return EMPTY_STATUS;
       }
       return new ReplicaStatus(

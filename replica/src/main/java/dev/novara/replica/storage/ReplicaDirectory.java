@@ -1,5 +1,6 @@
 package dev.novara.replica.storage;
 
+import dev.novara.replica.storage.snapshot.SnapshotVerifier;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
@@ -41,7 +42,7 @@ public final class ReplicaDirectory implements AutoCloseable {
   private final SnapshotStore snapshots;
   private final LogArchive archive;
   private final UnfetchedBlocks unfetchedBlocks;
-  private volatile boolean isSnapshotLost;
+  private final SnapshotVerifier snapshotVerifier;
   private volatile boolean isRepairPermitted;
   private volatile boolean isStartMissing;
 
@@ -72,6 +73,7 @@ public final class ReplicaDirectory implements AutoCloseable {
     this.log = log;
     this.snapshots = snapshots;
     isStartMissing = log.getFirstBlockIndex() > metadata.getBounds().firstBlockIndex();
+    snapshotVerifier = new SnapshotVerifier(disk, snapshots, log::getFirstBlockIndex, recoveredSnapshot.position().blockIndex());
     archive = new LogArchive(disk, log, snapshots);
     unfetchedBlocks = new UnfetchedBlocks(disk);
   }
@@ -124,12 +126,15 @@ public final class ReplicaDirectory implements AutoCloseable {
       var snapshots = new SnapshotStore(disk, identity.clusterId(), settings);
       LogPrefix snapshot = snapshots.findNewestPrefix();
       long snapshotBlockIndex = snapshot.position().blockIndex();
+      SegmentChain chain = SegmentChain.read(disk);
+      // A log whose snapshot is lost is still needed by the elections, until its repair.
+      long coveredIndex = Math.max(snapshotBlockIndex, stored.newest().bounds().findPrunedBlockIndex(chain.segments()));
       LogRecovery recovery =
-          LogRecovery.findIntactPrefix(disk, snapshotBlockIndex, settings.minVerifiedBytes());
+          LogRecovery.findIntactPrefix(disk, chain, coveredIndex, settings.minVerifiedBytes());
       if (recovery.report().outcome() == Outcome.DAMAGED) {
         recovery =
             Objects.requireNonNullElse(
-                recovery.skipFinalDamage(disk, snapshotBlockIndex), recovery);
+                recovery.skipFinalDamage(disk, coveredIndex), recovery);
       }
       report = report.combine(recovery.report().outcome(), recovery.report().description());
       List<Segment> segments = recovery.chain().segments();
@@ -200,14 +205,15 @@ public final class ReplicaDirectory implements AutoCloseable {
 
   /**
    * Reports damage if the log was pruned and no intact snapshot reaches its first block. No book
-   * can be built from it, so {@link #discardDamagedBlocks} then discards it all. Any thread may
-   * call it.
+   * can be built from it, so its repair discards it all. Any thread may call it.
    */
   public void checkSnapshotCoverage() {
-    long firstBlockIndex = log.getFirstBlockIndex();
-    if (snapshots.findNewestPrefix().position().blockIndex() + 1 < firstBlockIndex) {
-      isSnapshotLost = true;
-    }
+    snapshotVerifier.checkCoverage();
+  }
+
+  /** As {@link SnapshotVerifier#verifyNextSnapshot}. */
+  public boolean verifyNextSnapshot() {
+    return snapshotVerifier.verifyNextSnapshot();
   }
 
   public RecoveryReport getRecoveryReport() {
@@ -264,7 +270,12 @@ public final class ReplicaDirectory implements AutoCloseable {
 
   /** Returns the highest block that is known to be unreadable or missing, or 0. */
   public long getDamagedBlockIndex() {
-    return Math.max(log.getDamagedBlockIndex(), getMissingBlockIndex(false));
+    return Math.max(log.getDamagedBlockIndex(), getLostStartIndex());
+  }
+
+  /** Returns the block before the log if it or the snapshot that replaces it is lost, or 0. */
+  private long getLostStartIndex() {
+    return Math.max(getMissingBlockIndex(false), snapshotVerifier.getUncoveredBlockIndex());
   }
 
   /** Returns the last of the blocks that {@link #startLogAtSnapshot} has skipped, or 0. */
@@ -363,10 +374,10 @@ public final class ReplicaDirectory implements AutoCloseable {
       skipPrunedBlocks(log.getFirstBlockIndex() - 1);
       isStartMissing = false;
     }
-    if (isSnapshotLost || (isRepairPermitted && getMissingBlockIndex(false) > 0)) {
+    if (isRepairPermitted && getLostStartIndex() > 0) {
       metadata.storeEmptyFlag(true);
       restartLogAfter(LogPrefix.EMPTY);
-      isSnapshotLost = false;
+      snapshotVerifier.onLogDiscarded();
       isRepairPermitted = false;
       return true;
     }

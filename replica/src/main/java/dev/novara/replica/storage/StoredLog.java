@@ -208,6 +208,14 @@ public final class StoredLog {
     return defect == null ? findDiscardedBlocksDefect() : defect;
   }
 
+  /** Returns whether the files show a loss other than that of the log's start, as in a backfill. */
+  public boolean hasLostEnd() {
+    String defect = findLossDefect();
+    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    return defect != null
+        && (stored == null || !defect.equals(stored.newest().bounds().findStartDefect(chain.segments())));
+  }
+
   private @Nullable String findDiscardedBlocksDefect() {
     ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
     if (stored == null || !stored.newest().isEmpty()) {

@@ -330,8 +330,53 @@ class DamageTest {
 
     ReplicaDirectory recovered = BlockChain.openDirectory(disk);
 
-    assertThat(recovered.getMetadata().isEmpty()).isTrue();
-    assertThat(recovered.getLog().getFlushedPosition()).isEqualTo(LogPosition.START);
+    assertLogIsKeptUntilItsRepair(recovered);
+  }
+
+  private void assertLogIsKeptUntilItsRepair(ReplicaDirectory directory) {
+    assertThat(directory.getDamagedBlockIndex()).isPositive();
+    assertThat(directory.discardDamagedBlocks()).isFalse();
+    assertThat(directory.getLog().getFlushedBlockIndex()).isEqualTo(chain.getBlockCount());
+
+    directory.permitRepair();
+
+    assertThat(directory.discardDamagedBlocks()).isTrue();
+    assertThat(directory.getMetadata().isEmpty()).isTrue();
+    assertThat(directory.getLog().getFlushedPosition()).isEqualTo(LogPosition.START);
+  }
+
+  @Test
+  void backfillingDirectoryHasItsEndUntilItsLastSegmentIsLost() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.addBlock();
+    LogPrefix prefix = chain.getPrefix(chain.getBlockCount());
+    BlockChain.writeSnapshot(directory.getSnapshots(), prefix);
+    directory.startLogAtSnapshot(prefix);
+    chain.appendGroups(directory, 20);
+    directory.recordLogEnd();
+    assertThat(new StoredLog(disk).findLossDefect()).contains("missing");
+    assertThat(new StoredLog(disk).hasLostEnd()).isFalse();
+
+    disk.delete(directory.getLog().getSegments().getLast().getFileName());
+
+    assertThat(new StoredLog(disk).hasLostEnd()).isTrue();
+  }
+
+  @Test
+  void damagedSnapshotThatNoReplayNeedsIsDeleted() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(5));
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(10));
+    disk.crashProcess();
+    disk.flipBit("%019d.snapshot".formatted(5), 300);
+    ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+
+    assertThat(recovered.verifyNextSnapshot()).isTrue();
+
+    assertThat(recovered.verifyNextSnapshot()).isFalse();
+    assertThat(recovered.getSnapshots().listSnapshots()).containsExactly(10L);
+    assertThat(recovered.getDamagedBlockIndex()).isZero();
   }
 
   @Test
@@ -346,9 +391,7 @@ class DamageTest {
 
     directory.checkSnapshotCoverage();
 
-    assertThat(directory.discardDamagedBlocks()).isTrue();
-    assertThat(directory.getMetadata().isEmpty()).isTrue();
-    assertThat(directory.getLog().getFlushedPosition()).isEqualTo(LogPosition.START);
+    assertLogIsKeptUntilItsRepair(directory);
   }
 
   @Test

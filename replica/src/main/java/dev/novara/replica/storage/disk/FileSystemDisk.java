@@ -259,6 +259,26 @@ public final class FileSystemDisk implements Disk {
     }
   }
 
+  /**
+   * Creates the markers of an archive on another mount, which releases before 0.6.0 did not. It
+   * does nothing unless the archive has a file.
+   */
+  public void markExternalArchive() throws IOException {
+    Path archive = directory.resolve(ARCHIVE_NAME);
+    List<StoredFile> files =
+        Files.exists(directory.resolve(EXTERNAL_MARKER_NAME)) ? List.of() : StoredFile.listArchivedFiles(this);
+    if (files.isEmpty()) {
+      return;
+    }
+    Path link = directory.resolve(ARCHIVE_NAME + FileNames.TEMPORARY_SUFFIX);
+    if (tryLinkFile(archive.resolve(files.getFirst().name()), link)) {
+      Files.deleteIfExists(link);
+    } else if (Files.exists(archive.resolve(files.getFirst().name()))) {
+      createMarker(archive, MOUNTED_MARKER_NAME);
+      createMarker(directory, EXTERNAL_MARKER_NAME);
+    }
+  }
+
   private void createArchive(Path archive) throws IOException {
     if (Files.deleteIfExists(directory.resolve(EXTERNAL_MARKER_NAME))) {
       syncDirectory(directory);

@@ -33,6 +33,12 @@ public record LogBounds(
             false);
   }
 
+  /** Returns the block before {@code segments} if these bounds record it as pruned, or 0. */
+  public long findPrunedBlockIndex(List<Segment> segments) {
+    long baseIndex = segments.isEmpty() ? 0 : segments.getFirst().base().blockIndex();
+    return baseIndex < firstBlockIndex && !equals(UNKNOWN) ? baseIndex : 0;
+  }
+
   /**
    * Describes a lost start or end of the log, or returns null. It takes no lock and writes nothing,
    * and the replica may be running.

@@ -427,9 +427,6 @@ final class LogArchiveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a start verifies only the newest snapshot, and the oldest is never replaced",
-      failure = "defects.*\\.snapshot")
   void startRepairsTheOldestSnapshotOfAPrunedLog() throws Exception {
     appendFinalDay(directory, chain);
     String oldestName =
@@ -437,7 +434,19 @@ final class LogArchiveTest {
     directory.close();
     disk.flipBit(oldestName, 8 * 150);
 
-    BlockChain.openDirectory(disk).close();
+    for (int startCount = 1; startCount <= 2; startCount++) {
+      try (ReplicaDirectory restarted = BlockChain.openDirectory(disk)) {
+        assertThat(restarted.verifyNextSnapshot()).isTrue();
+        assertThat(restarted.getDamagedBlockIndex()).isEqualTo(restarted.getLog().getFirstBlockIndex() - 1);
+        assertThat(restarted.discardDamagedBlocks()).isFalse();
+      }
+    }
+    try (ReplicaDirectory restarted = BlockChain.openDirectory(disk)) {
+      assertThat(restarted.verifyNextSnapshot()).isTrue();
+      restarted.permitRepair();
+      assertThat(restarted.discardDamagedBlocks()).isTrue();
+      assertThat(restarted.getDamagedBlockIndex()).isZero();
+    }
 
     assertThat(DirectoryInspection.inspect(disk).defects()).as("defects").isEmpty();
   }

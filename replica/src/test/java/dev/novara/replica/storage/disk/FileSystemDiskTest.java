@@ -213,6 +213,33 @@ class FileSystemDiskTest {
     assertThat(disk.openArchive().listFiles()).containsExactly("file-16367aacb67a4a01");
   }
 
+  @Test
+  void externalArchiveOfAnEarlierReleaseIsMarkedWithoutAPrune(
+      @TempDir(factory = SharedMemory.class) Path volume) throws IOException {
+    Path archive = Files.createSymbolicLink(path.resolve("archive"), volume);
+    Files.writeString(volume.resolve("%019d.segment".formatted(1)), "blocks");
+    var disk = new FileSystemDisk(path);
+
+    disk.markExternalArchive();
+
+    Files.delete(archive);
+    Files.createDirectory(archive);
+    assertThatThrownBy(disk::openArchive).hasMessageContaining("mount");
+  }
+
+  @Test
+  void localArchiveIsNotMarked() throws IOException {
+    Path archive = Files.createDirectory(path.resolve("archive"));
+    Path file = Files.writeString(archive.resolve("%019d.segment".formatted(1)), "blocks");
+    var disk = new FileSystemDisk(path);
+
+    disk.markExternalArchive();
+
+    Files.delete(file);
+    assertThat(disk.openArchive().listFiles()).isEmpty();
+    assertThat(disk.listFiles()).isEmpty();
+  }
+
   static final class SharedMemory implements TempDirFactory {
     @Override
     public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context)

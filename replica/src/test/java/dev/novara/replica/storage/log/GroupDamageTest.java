@@ -112,9 +112,6 @@ class GroupDamageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a pruned log without a snapshot is discarded at once",
-      failure = "replica is empty")
   void damageToTheOnlySnapshotOfAPrunedLogKeepsTheVote() throws Exception {
     SimulatedDisk pruned = BlockChain.createFormattedDisk(8);
     ReplicaDirectory directory = BlockChain.openDirectory(pruned);
