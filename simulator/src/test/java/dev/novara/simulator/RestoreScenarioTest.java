@@ -1,5 +1,6 @@
 package dev.novara.simulator;
 
+import dev.novara.protocol.EpochHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.simulator.disk.SimulatedDisk;
@@ -148,7 +149,7 @@ class RestoreScenarioTest {
 
   /** The epoch start has no step, and was final only in the earlier restore. */
   @Test
-  void epochStartOfAnEarlierRestoreIsNotFinalBeforeAQuorumHasIt() {
+  void epochStartOfAnEarlierRestoreNeverBecomesFinal() {
     Environment environment;
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       backups.tryCreateBackup(scenario.getReplica(0));
@@ -157,12 +158,15 @@ class RestoreScenarioTest {
       environment = scenario.cluster.environment;
     }
     SimulatedDisk.Image oldDisk;
+    EpochHistory.Entry oldEntry;
     try (Cluster first = restoreIdleCluster(environment)) {
+      int restoredCount = first.finalLog.getBlocks().size();
       first.runFor(100 * Profile.MILLISECOND);
+      oldEntry = first.finalLog.getBlocks().get(restoredCount).getEpochEntry();
       oldDisk = first.replicas.getFirst().getDisk().copyImage();
     }
     try (Cluster second = restoreIdleCluster(environment)) {
-      long restoredIndex = second.finalLog.getLastBlockIndex();
+      int restoredCount = second.finalLog.getBlocks().size();
       ReplicaService replica = second.replicas.getFirst();
       second
           .environment
@@ -172,14 +176,10 @@ class RestoreScenarioTest {
               100 * Profile.MILLISECOND);
       second.sequencers.forEach(Service::kill);
       replica.returnOldDisk(oldDisk, true);
-      second
-          .environment
-          .scheduler()
-          .runUntil(() -> !replica.hasOldDisk(), 100 * Profile.MILLISECOND);
-      second.sequencers.forEach(Service::disable);
-      second.runFor(10 * Profile.MILLISECOND);
+      second.runFor(100 * Profile.MILLISECOND);
 
-      assertThat(second.finalLog.getLastBlockIndex()).isEqualTo(restoredIndex);
+      assertThat(second.finalLog.getBlocks().get(restoredCount).getEpochEntry()).isNotEqualTo(oldEntry);
+      assertThat(replica.isRefused()).isTrue();
     }
   }
 
