@@ -3,7 +3,7 @@
 groups:
   - name: novara
     rules:
-      # The leader's count omits a replica with a full disk, and includes one whose exporter is down.
+      # The leader's count omits a replica with a full or hung disk, and includes one whose exporter is down.
       - record: novara:voting_replicas
         expr: max(novara_synced_replicas and novara_active == 1) or count(novara_replica_state == 2) or vector(0)
       - alert: NovaraNoLeader
@@ -36,6 +36,25 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.process }} is active but applies nothing. `novara status` names the cause."
+      - alert: NovaraUnservedLanes
+        expr: max by (process) (novara_lane_client_state) == 2 and on (process) novara_lane_directory_id != scalar(max(novara_lane_directory_id and novara_active == 1)) and on () novara_active == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The lane clients beside {{ $labels.process }} get only BUSY, because another host leads."
+      # The next two cover each cause that `novara status` knows. A host that is cut off sees an outage of its own.
+      - alert: NovaraUnavailable
+        expr: min(novara_health) == 3
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The venue applies nothing. `novara status` names the cause.
+      - alert: NovaraDegraded
+        expr: max(novara_health) > 0 unless min(novara_health) == 3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A process is down, behind or cut off. `novara status` names it.
       - alert: NovaraProcessDown
         expr: novara_process_up == 0
         for: 30s

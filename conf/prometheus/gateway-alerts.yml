@@ -3,13 +3,13 @@ groups:
   - name: novara-gateways
     rules:
       - alert: NovaraNoGateway
-        expr: absent(novara_process_up{process=~"gateway.*"} == 1)
+        expr: absent(novara_process_up{process=~"gateway.*"} == 1 unless novara_fix_lanes_behind > 0)
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: No gateway runs, so no firm can trade over the network.
+          summary: No gateway runs and has caught up, so no firm can trade over the network.
       - alert: NovaraGatewayBlocked
-        expr: changes(novara_gateway_cycles_total[30s]) == 0 and count_over_time(novara_gateway_cycles_total[30s]) > 1
+        expr: novara_fix_blocked_threads > 0 or changes(novara_gateway_cycles_total[30s]) == 0 and count_over_time(novara_gateway_cycles_total[30s]) > 1
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -20,6 +20,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.process }} sends no reports for some lanes. Check their keys, and its routes to the replicas."
+      - alert: NovaraCertificateExpired
+        expr: novara_certificate_expired == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "No firm can connect to {{ $labels.process }}, because its certificate has expired."
+      - alert: NovaraCertificateExpiresSoon
+        expr: novara_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.process }} expires within 14 days."
       - alert: NovaraLeaderWithoutGateway
         expr: min by (process) (novara_ingress_gateways) == 0 and on (process) novara_active == 1
         for: 10s

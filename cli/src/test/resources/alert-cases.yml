@@ -156,3 +156,98 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="NovaraLeaderWithoutGateway"}', value: 1}
+
+  - name: one session thread is blocked while the other threads of its gateway run
+    interval: 5s
+    input_series:
+      - {series: 'novara_active{process="sequencer0"}', values: '1x60'}
+      - {series: 'novara_synced_replicas{process="sequencer0"}', values: '5x60'}
+      - {series: 'novara_active{process="sequencer1"}', values: '0x60'}
+      - {series: 'novara_standby_ready{process="sequencer1"}', values: '1x60'}
+      - {series: 'novara_process_up{process="gateway0"}', values: '1x60'}
+      - {series: 'novara_gateway_cycles_total{process="gateway0"}', values: '0+100x60'}
+      - {series: 'novara_fix_blocked_threads{process="gateway0"}', values: '0x12 1x48'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="NovaraGatewayBlocked"}', value: 1}
+
+  - name: the only gateway rebuilds its cache
+    interval: 5s
+    input_series:
+      - {series: 'novara_active{process="sequencer0"}', values: '1x60'}
+      - {series: 'novara_synced_replicas{process="sequencer0"}', values: '5x60'}
+      - {series: 'novara_active{process="sequencer1"}', values: '0x60'}
+      - {series: 'novara_standby_ready{process="sequencer1"}', values: '1x60'}
+      - {series: 'novara_process_up{process="gateway0"}', values: '1x60'}
+      - {series: 'novara_fix_lanes_behind{process="gateway0"}', values: '0x12 2x48'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="NovaraNoGateway"}', value: 1}
+
+  - name: the certificate expires
+    interval: 5s
+    input_series:
+      - {series: 'novara_active{process="sequencer0"}', values: '1x60'}
+      - {series: 'novara_synced_replicas{process="sequencer0"}', values: '5x60'}
+      - {series: 'novara_active{process="sequencer1"}', values: '0x60'}
+      - {series: 'novara_standby_ready{process="sequencer1"}', values: '1x60'}
+      - {series: 'novara_process_up{process="gateway0"}', values: '1x60'}
+      - {series: 'novara_certificate_expired{process="gateway0"}', values: '0x12 1x48'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="NovaraCertificateExpired"}', value: 1}
+
+  - name: status is UNAVAILABLE on one host, and then on both
+    interval: 5s
+    input_series:
+      - {series: 'novara_active{process="sequencer0"}', values: '1x60'}
+      - {series: 'novara_synced_replicas{process="sequencer0"}', values: '5x60'}
+      - {series: 'novara_active{process="sequencer1"}', values: '0x60'}
+      - {series: 'novara_standby_ready{process="sequencer1"}', values: '1x60'}
+      - {series: 'novara_process_up{process="gateway0"}', values: '1x60'}
+      - {series: 'novara_health{instance="a"}', values: '3x60'}
+      - {series: 'novara_health{instance="b"}', values: '1x12 3x48'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="NovaraUnavailable"}', value: 1}
+
+  - name: the only lane client sends on the standby's host
+    interval: 5s
+    input_series:
+      - {series: 'novara_active{process="sequencer0"}', values: '1x60'}
+      - {series: 'novara_synced_replicas{process="sequencer0"}', values: '5x60'}
+      - {series: 'novara_active{process="sequencer1"}', values: '0x60'}
+      - {series: 'novara_standby_ready{process="sequencer1"}', values: '1x60'}
+      - {series: 'novara_process_up{process="gateway0"}', values: '1x60'}
+      - {series: 'novara_lane_directory_id{process="sequencer0"}', values: '1x60'}
+      - {series: 'novara_lane_directory_id{process="sequencer1"}', values: '2x60'}
+      - {series: 'novara_lane_client_state{process="sequencer0"}', values: '2x12 0x48'}
+      - {series: 'novara_lane_client_state{process="sequencer1"}', values: '0x12 2x48'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="NovaraUnservedLanes"}', value: 1}

@@ -220,7 +220,7 @@ class OperationsTest {
     assertThat(metrics.lines().filter(line -> line.startsWith("# TYPE ")))
         .as("each counter has a line in metric-help.properties")
         .allMatch(line -> metrics.contains("# HELP " + line.split(" ", -1)[2] + " "));
-    assertThat(new CountersCollector(cluster.getConfig(), true).collect().stream())
+    assertThat(new CountersCollector(cluster::getConfig, true).collect().stream())
         .flatMap(MetricSnapshot::getDataPoints)
         .anyMatch(point -> "1".equals(point.getLabels().get("lane")));
     String rules =

@@ -20,6 +20,7 @@ import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.runtime.IdleMode;
@@ -45,6 +46,7 @@ import org.agrona.concurrent.HighResolutionClock;
 import org.agrona.concurrent.NoOpIdleStrategy;
 import org.agrona.concurrent.SleepingMillisIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
+import org.agrona.concurrent.status.AtomicCounter;
 
 /** Starts the threads that serve FIX. */
 final class FixGateway implements AutoCloseable {
@@ -60,6 +62,7 @@ final class FixGateway implements AutoCloseable {
   private final AgentThreads threads = new AgentThreads();
   private final Map<Integer, SessionAgent> agentsByLane = new HashMap<>();
   private final FixAcceptor acceptor;
+  private final AtomicCounter behindLaneCount;
 
   /** Belongs to the thread of the import. */
   private boolean isAccepting;
@@ -75,6 +78,7 @@ final class FixGateway implements AutoCloseable {
       throws IOException {
     this.config = config;
     gateway = config.gateways().get(index);
+    behindLaneCount = counters.getCounter(GatewayFault.BEHIND.getCounterName());
     cache = new CacheDirectory(gateway.directory().resolve("cache"));
     var dataLossOption = new DataLossOption(gateway.directory(), acceptsDataLoss);
     Map<SessionAgent, RelayFirmLink> linksByAgent = new HashMap<>();
@@ -131,7 +135,7 @@ final class FixGateway implements AutoCloseable {
                     .map(SessionAgent::getFirstCatchUp)
                     .toArray(CompletableFuture<?>[]::new))
             .thenRun(dataLossOption::markUsed);
-    startSessionThreads(linksByAgent);
+    startSessionThreads(linksByAgent, counters.getCounter(GatewayFault.BLOCKED.getCounterName()));
     if (config.idleMode() == IdleMode.SPIN) {
       Thread.ofPlatform()
           .name("gateway-warm-up")
@@ -142,6 +146,7 @@ final class FixGateway implements AutoCloseable {
       acceptor.start();
       return;
     }
+    behindLaneCount.getAndAdd(agentsByLane.size());
     var log =
         new ReplicaLog(
             credentials,
@@ -162,7 +167,8 @@ final class FixGateway implements AutoCloseable {
     CloseHelper.closeAll(acceptor, threads, cache);
   }
 
-  private void startSessionThreads(Map<SessionAgent, RelayFirmLink> linksByAgent) {
+  private void startSessionThreads(
+      Map<SessionAgent, RelayFirmLink> linksByAgent, AtomicCounter blockedCount) {
     List<SessionWatchdog.WatchedThread> watchedThreads = new ArrayList<>();
     linksByAgent.forEach(
         (agent, link) -> {
@@ -171,10 +177,14 @@ final class FixGateway implements AutoCloseable {
               new SessionWatchdog.WatchedThread(
                   agent::getTimerCount,
                   () -> {
+                    blockedCount.increment();
                     acceptor.suspendHandler(agent);
                     link.releaseBindings();
                   },
-                  () -> acceptor.resumeHandler(agent)));
+                  () -> {
+                    blockedCount.decrement();
+                    acceptor.resumeHandler(agent);
+                  }));
         });
     threads.start(
         new SessionWatchdog(watchedThreads),
@@ -206,6 +216,7 @@ final class FixGateway implements AutoCloseable {
     }
     if (!isAccepting) {
       isAccepting = true;
+      behindLaneCount.getAndAdd(-agentsByLane.size());
       acceptor.start();
     }
   }

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the blocks that a replica has skipped by starting at a peer's snapshot: into its log, or
- * into its archive if they were pruned. While it is idle, it verifies the older snapshots. It has a network of its own and writes on its own thread,
- * so it delays no vote.
+ * into its archive if they were pruned. While it is idle, it verifies the older snapshots. It has a
+ * network of its own and writes on its own thread, so it delays no vote.
  */
 final class BackfillAgent implements Agent, AutoCloseable {
   static final int BYTES_PER_SECOND = 48 << 20;

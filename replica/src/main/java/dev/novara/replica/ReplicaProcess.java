@@ -1,6 +1,5 @@
 package dev.novara.replica;
 
-import dev.novara.protocol.NovaraException;
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.warmup.ElectionWarmUp;
@@ -10,6 +9,7 @@ import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.IdleSpinners;
 import dev.novara.platform.thread.RealTimePriority;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.MemberListCopy;

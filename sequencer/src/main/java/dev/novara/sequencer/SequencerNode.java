@@ -134,6 +134,7 @@ public final class SequencerNode {
       queues.setIngress(exchange);
       controller.setIngress(exchange, () -> proposer.getSyncedReplicaCount() >= Limits.QUORUM_SIZE);
       clientMonitor.setNetworkLanes(exchange.getLaneMask(), exchange::getReachedLaneMask);
+      proposer.getOwnReport().setGatewayMaskSource(exchange::getGatewayMask);
       proposer.getReports().setNetworkLaneMask(exchange.getLaneMask());
       Consumer<PollReport> reportSink = controller::onPollReport;
       var relay =

@@ -1,21 +1,21 @@
 package dev.novara.simulator;
 
-import dev.novara.replica.storage.log.LogDamageException;
-import dev.novara.replica.storage.disk.PageBuffer;
-import dev.novara.replica.storage.disk.Disk;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import dev.novara.replica.storage.snapshot.SnapshotStore;
-import dev.novara.replica.storage.disk.FileNames;
-import dev.novara.protocol.block.BlockHeader;
 import static dev.novara.simulator.BackfillScenarioTest.catchUpFromBackfillingPeer;
 import static dev.novara.simulator.BackfillScenarioTest.createLongLog;
 import static dev.novara.simulator.BackfillScenarioTest.wipeUntilSynced;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.block.BlockHeader;
 import dev.novara.replica.storage.DirectoryInspection;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.StoredFile;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.FileNames;
+import dev.novara.replica.storage.disk.PageBuffer;
+import dev.novara.replica.storage.log.LogDamageException;
+import dev.novara.replica.storage.snapshot.SnapshotStore;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -213,7 +213,11 @@ class ArchiveBackfillScenarioTest {
       BlockHeader block = scenario.cluster.finalLog.getBlocks().get(5);
       replicas.forEach(replica -> damageBlock(replica, block));
       try (var reader = replicas.getFirst().getLog().newReader()) {
-        assertThatThrownBy(() -> { reader.seekBlock(block.getBlockIndex()); reader.readFlushedBlock(); })
+        assertThatThrownBy(
+                () -> {
+                  reader.seekBlock(block.getBlockIndex());
+                  reader.readFlushedBlock();
+                })
             .isInstanceOf(LogDamageException.class);
       }
 
@@ -227,7 +231,12 @@ class ArchiveBackfillScenarioTest {
     var header = new byte[128];
     block.getBuffer().getBytes(block.getOffset(), header);
     SimulatedDisk disk = replica.getDisk();
-    String name = replica.getLog().getSegments().stream().filter(segment -> segment.base().blockIndex() < block.getBlockIndex()).toList().getLast().getFileName();
+    String name =
+        replica.getLog().getSegments().stream()
+            .filter(segment -> segment.base().blockIndex() < block.getBlockIndex())
+            .toList()
+            .getLast()
+            .getFileName();
     try (Disk.File file = disk.open(name, Disk.Mode.READ);
         var buffer = new PageBuffer(disk, (int) file.getSize())) {
       var content = new byte[buffer.read(file, 0, (int) file.getSize())];

@@ -1,8 +1,8 @@
 package dev.novara.simulator;
 
-import dev.novara.protocol.EpochHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.EpochHistory;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -178,7 +178,8 @@ class RestoreScenarioTest {
       replica.returnOldDisk(oldDisk, true);
       second.runFor(100 * Profile.MILLISECOND);
 
-      assertThat(second.finalLog.getBlocks().get(restoredCount).getEpochEntry()).isNotEqualTo(oldEntry);
+      assertThat(second.finalLog.getBlocks().get(restoredCount).getEpochEntry())
+          .isNotEqualTo(oldEntry);
       assertThat(replica.isRefused()).isTrue();
     }
   }

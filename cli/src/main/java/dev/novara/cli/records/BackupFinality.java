@@ -33,7 +33,8 @@ final class BackupFinality {
 
   /**
    * Returns the status that a replica would report after a start on {@code disk}, as far as a
-   * backup needs it. It is empty unless that is a directory of replica {@code index} with the end of its log.
+   * backup needs it. It is empty unless that is a directory of replica {@code index} with the end
+   * of its log.
    */
   ReplicaStatus readStoredStatus(Disk disk, int index) {
     try {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Reads the counters files of this host's processes at each scrape. A series for each lane, firm or
@@ -23,22 +24,23 @@ public final class CountersCollector implements MultiCollector {
   /** No firm changes it, and an alert needs each shard's value. */
   private static final String SHARD_LINK_COUNTER = "ingress_gateways";
 
-  private final ClusterConfig config;
+  private final Supplier<ClusterConfig> configSupplier;
   private final boolean exposesLanes;
   private final LocalMemberCache memberCache;
 
-  public CountersCollector(ClusterConfig config, boolean exposesLanes) {
+  public CountersCollector(Supplier<ClusterConfig> configSupplier, boolean exposesLanes) {
     this.exposesLanes = exposesLanes;
-    this.config = config;
+    this.configSupplier = configSupplier;
     memberCache =
         new LocalMemberCache(
-            Members.listCurrent(config),
-            member -> ProcessObservation.isLocal(config, member),
+            () -> Members.listCurrent(configSupplier.get()),
+            member -> ProcessObservation.isLocal(configSupplier.get(), member),
             task -> Thread.ofPlatform().name("host-lookup").daemon().start(task));
   }
 
   @Override
   public MetricSnapshots collect() {
+    ClusterConfig config = configSupplier.get();
     Map<String, MetricFamily> familiesByName = new TreeMap<>();
     List<Member> localMembers = memberCache.getLocalMembers();
     for (Member member : Members.listCurrent(config)) {

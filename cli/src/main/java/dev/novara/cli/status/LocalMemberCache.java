@@ -5,21 +5,22 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Caches which members belong to this host, because a name lookup can block for many seconds. */
 final class LocalMemberCache {
-  private final List<Member> members;
+  private final Supplier<List<Member>> members;
   private final Predicate<Member> isLocal;
   private final Executor executor;
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private volatile List<Member> localMembers;
 
   /** Calls {@code isLocal} for each member. All later calls run on {@code executor}. */
-  LocalMemberCache(List<Member> members, Predicate<Member> isLocal, Executor executor) {
+  LocalMemberCache(Supplier<List<Member>> members, Predicate<Member> isLocal, Executor executor) {
     this.members = members;
     this.isLocal = isLocal;
     this.executor = executor;
-    localMembers = members.stream().filter(isLocal).toList();
+    localMembers = members.get().stream().filter(isLocal).toList();
   }
 
   /** Returns the latest result, and starts a refresh unless one is running. */
@@ -32,7 +33,7 @@ final class LocalMemberCache {
 
   private void refreshMembers() {
     try {
-      localMembers = members.stream().filter(isLocal).toList();
+      localMembers = members.get().stream().filter(isLocal).toList();
     } finally {
       isRefreshing.set(false);
     }

@@ -8,6 +8,7 @@ import dev.novara.platform.process.Counters;
 import dev.novara.platform.process.ProcessStat;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.protocol.lane.LaneDirectory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -115,8 +116,13 @@ public record ProcessObservation(
     if (laneDirectory == null || state != ProcessState.RUNNING || isMapped(laneDirectory)) {
       return this;
     }
+    return withFlag(RelayedObservations.FILES_DELETED);
+  }
+
+  /** Returns a copy in which the counter {@code name} is 1. */
+  ProcessObservation withFlag(String name) {
     var marked = new LinkedHashMap<>(counters);
-    marked.put(RelayedObservations.FILES_DELETED, 1L);
+    marked.put(name, 1L);
     return new ProcessObservation(member, host, state, marked);
   }
 
@@ -132,6 +138,10 @@ public record ProcessObservation(
 
   ProcessObservation withState(ProcessState newState) {
     return new ProcessObservation(member, host, newState, counters);
+  }
+
+  boolean hasFault(GatewayFault fault) {
+    return getCounter(fault.getCounterName()) != 0;
   }
 
   public long getCounter(String name) {

@@ -9,6 +9,7 @@ import dev.novara.consensus.session.ClusterObserver.Report;
 import dev.novara.consensus.session.ClusterObserver.View;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.ingress.GatewayFault;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ final class RelayedObservations {
 
   /** Is 1 for a replica that votes while it fetches the blocks before its first snapshot. */
   static final String BACKFILLING = "backfilling";
+
+  /** Is 1 for a sequencer that has a link to none of the gateways. */
+  static final String WITHOUT_GATEWAY = "without_gateway";
 
   private RelayedObservations() {}
 
@@ -44,7 +48,29 @@ final class RelayedObservations {
                     ? markDeleted(process, view)
                     : process)
         .map(process -> complete(process, view))
+        .map(
+            process ->
+                isWithoutGateway(process, processes, view)
+                    ? process.withFlag(WITHOUT_GATEWAY)
+                    : process)
         .toList();
+  }
+
+  private static boolean isWithoutGateway(
+      ProcessObservation process, List<ProcessObservation> processes, View view) {
+    Report report =
+        process.member().role() == Role.SEQUENCER
+            ? view.reports().get(process.member().index())
+            : null;
+    List<Member> gateways =
+        processes.stream()
+            .map(ProcessObservation::member)
+            .filter(member -> member.role() == Role.GATEWAY)
+            .toList();
+    return report != null
+        && !gateways.isEmpty()
+        && gateways.stream()
+            .allMatch(gateway -> report.hasGatewayFault(gateway.index(), GatewayFault.NO_LINK));
   }
 
   private static boolean isReporting(ProcessObservation process, View view) {
@@ -86,6 +112,14 @@ final class RelayedObservations {
               default -> ProcessState.RUNNING;
             };
         addCounters(report, counters);
+      }
+    } else if (process.member().role() == Role.GATEWAY
+        && view.findLeaderReport() instanceof Report leader) {
+      for (GatewayFault fault : GatewayFault.values()) {
+        // The counters of this host's gateway are more recent.
+        if (leader.hasGatewayFault(index, fault)) {
+          counters.putIfAbsent(fault.getCounterName(), 1L);
+        }
       }
     }
     return new ProcessObservation(process.member(), process.host(), state, counters);

@@ -61,11 +61,8 @@ public final class StatusCommand implements Callable<Integer> {
     try (var reader = new StatusReader(config, Duration.ofMillis(firstTimeoutMillis))) {
       while (true) {
         ClusterStatus status = reader.readStatus();
-        if (timeoutMillis == null && StatusReader.isOutageUnconfirmed(status)) {
-          try (var retryReader =
-              new StatusReader(config, Duration.ofMillis(RETRY_TIMEOUT_MILLIS))) {
-            status = retryReader.readStatus();
-          }
+        if (timeoutMillis == null) {
+          status = confirmOutage(config, status);
         }
         printStatus(status);
         // The JVM ignores SIGPIPE, so a closed pipe shows only as an error flag.
@@ -74,6 +71,22 @@ public final class StatusCommand implements Callable<Integer> {
         }
         Thread.sleep(WATCH_INTERVAL);
       }
+    }
+  }
+
+  /** Returns what the command finds with its default timeouts. */
+  static ClusterStatus readStatus(ClusterConfig config) {
+    try (var reader = new StatusReader(config, Duration.ofMillis(DEFAULT_TIMEOUT_MILLIS))) {
+      return confirmOutage(config, reader.readStatus());
+    }
+  }
+
+  private static ClusterStatus confirmOutage(ClusterConfig config, ClusterStatus status) {
+    if (!StatusReader.isOutageUnconfirmed(status)) {
+      return status;
+    }
+    try (var reader = new StatusReader(config, Duration.ofMillis(RETRY_TIMEOUT_MILLIS))) {
+      return reader.readStatus();
     }
   }
 

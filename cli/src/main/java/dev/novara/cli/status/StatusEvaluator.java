@@ -10,6 +10,7 @@ import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.replica.feed.FeedAgents;
 import dev.novara.sequencer.lanefile.LaneFileMappings;
 import dev.novara.sequencer.round.RoundCounters;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Derives a cluster's status from the local processes and the replicas' answers. */
 final class StatusEvaluator {
   private static final String INGRESS_GATEWAYS = "ingress_gateways";
-  private static final String LANES_WITHOUT_FEED = "fix_lanes_without_feed";
 
   private final List<ProcessObservation> processes;
   private final List<StatusResult> results;
@@ -98,8 +98,7 @@ final class StatusEvaluator {
     boolean hasOutageCause = !problems.isEmpty();
     boolean areAllClientsUnserved = observedLeader != null && addUnservedClients(observedLeader);
     boolean isAvailable = !hasOutageCause && !areAllClientsUnserved;
-    if (observedLeader != null
-        && observedLeader.getCountersByLabel(INGRESS_GATEWAYS).containsValue(0L)) {
+    if (observedLeader != null && isWithoutGateway(observedLeader)) {
       problems.add(
           leaderName
               + " reaches no gateway, so the firms of network lanes cannot trade: check the gateways and their ingress ports");
@@ -282,7 +281,8 @@ final class StatusEvaluator {
     } else if (process.state() == ProcessState.LAGGING) {
       state = "lagging";
       problems.add(
-          name + " did not flush the final steps within the timeout: check its disk and links");
+          name
+              + " did not flush and apply the final steps within the timeout: check its disk, links and CPUs");
     } else if (process.getCounter(FeedAgents.KEYS_UNCONFIRMED_COUNTER) != 0) {
       problems.add(
           name
@@ -316,18 +316,18 @@ final class StatusEvaluator {
           name
               + " runs, but its files in shared memory were deleted, so no new client can reach it: stop all processes of its host, and start them again");
     }
-    if (process.getCounter(LANES_WITHOUT_FEED) != 0) {
-      problems.add(
-          "%s has no feed for %d of its lanes, and sends no reports for them: check their keys, and its routes to the replicas' feed ports"
-              .formatted(name, process.getCounter(LANES_WITHOUT_FEED)));
-    }
     if (process.state() == ProcessState.UNKNOWN) {
       problems.add(name + " has no counters file, and may be running or stopped");
     } else if (process.state() != ProcessState.RUNNING && process.state() != ProcessState.REMOTE) {
       problems.add(name + " is " + state);
+    } else if (process.member().role() == Role.GATEWAY) {
+      state = addGatewayProblems(process, leaderName);
     } else if (process.state() == ProcessState.RUNNING
         && process.member().role() == Role.SEQUENCER) {
       state = name.equals(leaderName) ? "active" : "standby";
+      if (observedLeader != null && !name.equals(leaderName)) {
+        addStandbyProblems(process, observedLeader);
+      }
       for (var lane : process.getCountersByLabel(LaneFileMappings.DETACHED).entrySet()) {
         if (lane.getValue() != 0) {
           problems.add(
@@ -346,6 +346,61 @@ final class StatusEvaluator {
         process.getCountersByLabel(RoundCounters.BUSY),
         process.getCountersByLabel(RoundCounters.LANE_BUSY),
         process.getCountersByLabel(RoundCounters.REQUESTS));
+  }
+
+  /** Returns the state of a gateway whose process runs, or is on another host. */
+  private String addGatewayProblems(ProcessObservation gateway, @Nullable String leaderName) {
+    for (GatewayFault fault : GatewayFault.values()) {
+      if (gateway.hasFault(fault)) {
+        problems.add(gateway.member().getName() + " " + describeFault(fault, leaderName));
+      }
+    }
+    if (gateway.hasFault(GatewayFault.BLOCKED)) {
+      return EnumNames.toLowerCase(ProcessState.PAUSED);
+    }
+    if (gateway.hasFault(GatewayFault.NO_LINK) && gateway.state() == ProcessState.REMOTE) {
+      return EnumNames.toLowerCase(ProcessState.UNREACHABLE);
+    }
+    return EnumNames.toLowerCase(
+        gateway.hasFault(GatewayFault.BEHIND) ? ProcessState.LAGGING : gateway.state());
+  }
+
+  private static String describeFault(GatewayFault fault, @Nullable String leaderName) {
+    return switch (fault) {
+      case NO_LINK ->
+          "has no link to "
+              + Objects.requireNonNullElse(leaderName, "the last active sequencer")
+              + ": check its host and its ingress ports";
+      case BLOCKED ->
+          "is paused, and answers no FIX session of some lanes: check the disk of its cache";
+      case NO_FEED ->
+          "has no feed for some of its lanes, and sends no reports for them: check their keys, and its routes to the replicas' feed ports";
+      case BEHIND -> "answers no Logon of some lanes until its cache has caught up with the log";
+      case CERTIFICATE_EXPIRED ->
+          "has an expired certificate, so no firm can connect: replace tls.crt, and restart it";
+    };
+  }
+
+  /** A fault that the leader shares has its own line. */
+  private void addStandbyProblems(ProcessObservation standby, ProcessObservation leader) {
+    String name = standby.member().getName();
+    long replicaCount = standby.getCounter(CounterNames.SYNCED_REPLICAS);
+    if (replicaCount < Limits.QUORUM_SIZE
+        && leader.getCounter(CounterNames.SYNCED_REPLICAS) >= Limits.QUORUM_SIZE) {
+      problems.add(
+          "%s cannot take over, because it reaches only %d synced replicas: check its links"
+              .formatted(name, replicaCount));
+    }
+    if (standby.getCounter(RelayedObservations.WITHOUT_GATEWAY) != 0 && !isWithoutGateway(leader)) {
+      problems.add(
+          name
+              + " reaches no gateway, so it cannot take over the firms of network lanes: check its links");
+    }
+  }
+
+  private static boolean isWithoutGateway(ProcessObservation sequencer) {
+    return sequencer.getCounter(RelayedObservations.WITHOUT_GATEWAY) != 0
+        || sequencer.getCountersByLabel(INGRESS_GATEWAYS).containsValue(0L);
   }
 
   private List<ProcessObservation> selectProcesses(Role role) {

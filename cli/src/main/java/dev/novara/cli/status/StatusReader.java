@@ -10,6 +10,7 @@ import dev.novara.consensus.session.ClusterObserver;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
@@ -81,8 +82,7 @@ public final class StatusReader implements AutoCloseable {
     List<ProcessObservation> processes =
         Members.listCurrent(config).stream()
             .map(member -> observeProcess(member, finalStep).checkLaneDirectory(config))
-            .map(
-                process -> process.checkRemoteGateway(config, new GatewayProbe(timeout)::probePort))
+            .map(process -> probeUnlinkedGateway(process, view))
             .map(
                 process ->
                     process.member().role() == Role.REPLICA
@@ -94,6 +94,15 @@ public final class StatusReader implements AutoCloseable {
         RelayedObservations.completeAll(
             processes, view, member -> Files.exists(config.getCountersPath(member.getName()))),
         results);
+  }
+
+  /** A gateway reports its state on its link to the active sequencer. */
+  private ProcessObservation probeUnlinkedGateway(
+      ProcessObservation process, ClusterObserver.View view) {
+    ClusterObserver.Report leader = view.findLeaderReport();
+    return leader != null && leader.hasGatewayLink(process.member().index())
+        ? process
+        : process.checkRemoteGateway(config, new GatewayProbe(timeout)::probePort);
   }
 
   /**
@@ -119,8 +128,8 @@ public final class StatusReader implements AutoCloseable {
   }
 
   /**
-   * Returns the synced replicas that do not flush {@code finalStep}. One with a hung disk still
-   * answers. {@code nextResults} asks them again, and returns null after the timeout.
+   * Returns the synced replicas that do not flush and apply {@code finalStep}. One with a hung disk
+   * still answers. {@code nextResults} asks them again, and returns null after the timeout.
    */
   static Set<Integer> findLaggingReplicas(
       List<FeedQueries.StatusResult> firstResults,
@@ -135,7 +144,9 @@ public final class StatusReader implements AutoCloseable {
     List<FeedQueries.StatusResult> results = firstResults;
     while (results != null) {
       for (FeedQueries.StatusResult result : results) {
-        if (result.status() != null && result.status().flushedStep() >= finalStep) {
+        if (result.status() != null
+            && Math.min(result.status().flushedStep(), result.status().appliedStep())
+                >= finalStep) {
           indexes.remove(result.replicaIndex());
         }
       }
@@ -171,10 +182,14 @@ public final class StatusReader implements AutoCloseable {
       long appliedStep =
           process.getCounter(CounterNames.FINAL_STEP)
               - process.getCounter(CounterNames.STANDBY_LAG);
-      if (isActive ? process.getCounter(cycleCounter) != cycleCount : appliedStep >= finalStep) {
+      boolean hasProgress =
+          isActive ? process.getCounter(cycleCounter) != cycleCount : appliedStep >= finalStep;
+      boolean isExpired = System.nanoTime() - deadlineNanos > 0;
+      // A gateway has the same time to catch up as a standby.
+      if (hasProgress && (isExpired || !process.hasFault(GatewayFault.BEHIND))) {
         break;
       }
-      if (System.nanoTime() - deadlineNanos > 0) {
+      if (isExpired) {
         return process.withState(isActive ? ProcessState.PAUSED : ProcessState.LAGGING);
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());

@@ -7,7 +7,6 @@ import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.launch.ClusterFormatter;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AddedServerMetricsTest {
   @Test
-  @ExpectedToFail(value = "the exporter reads the cluster file once", failure = "served afterwards")
   void runningExporterServesAnAddedGateway(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("cluster.toml");
     runNovara("init", "--sleep", "--lanes=2", "--firms=2", "--gateways=2", "-c", file)
@@ -32,15 +30,19 @@ class AddedServerMetricsTest {
         text.substring(0, tableIndex)
             + text.substring(tableIndex)
                 .replaceFirst("(?s)\\n\\[\\[gateway]].*?(?=\\n\\[|\\z)", "");
-    var collector =
-        new CountersCollector(ClusterFile.read(Files.writeString(file, withoutTable)), false);
+    var reloader = new ConfigReloader(Files.writeString(file, withoutTable));
+    var collector = new CountersCollector(reloader::getConfig, false);
     assertThat(listProcesses(collector)).contains("gateway0").doesNotContain("gateway1");
 
     Files.writeString(file, text);
     Counters.create(config.getCountersPath("gateway1")).markReady();
 
-    assertThat(listProcesses(new CountersCollector(config, false))).contains("gateway1");
+    reloader.reloadConfig();
     assertThat(listProcesses(collector)).as("served afterwards").contains("gateway1");
+
+    Files.writeString(file, "[[gateway");
+    reloader.reloadConfig();
+    assertThat(listProcesses(collector)).as("served with an invalid file").contains("gateway1");
   }
 
   private static List<String> listProcesses(CountersCollector collector) {

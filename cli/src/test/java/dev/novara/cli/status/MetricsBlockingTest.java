@@ -47,7 +47,8 @@ class MetricsBlockingTest {
     var localIndex = new AtomicInteger();
     var tasks = new ArrayDeque<Runnable>();
     var cache =
-        new LocalMemberCache(members, member -> member.index() == localIndex.get(), tasks::add);
+        new LocalMemberCache(
+            () -> members, member -> member.index() == localIndex.get(), tasks::add);
     localIndex.set(1);
 
     assertThat(cache.getLocalMembers()).containsExactly(members.getFirst());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.novara.cli.CommandResult;
-import dev.novara.protocol.ExpectedToFail;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
@@ -23,20 +22,6 @@ class MonitoringFilesTest {
   @Test
   void eachFaultRaisesExactlyItsCriticalAlerts() {
     runAlertCases("alert-cases.yml").assertSuccess();
-  }
-
-  @Test
-  @ExpectedToFail(value = "no rule reads a replica's flushed step", failure = "exp: .* got: nil")
-  void twoHungDisksRaiseNoSpareReplica() {
-    runAlertCases("alert-case-hung-disks.yml").assertSuccess();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "no rule reads the lanes of a standby's host",
-      failure = "exp: .* got: nil")
-  void unservedLaneClientsRaiseACriticalAlert() {
-    runAlertCases("alert-case-unserved-lanes.yml").assertSuccess();
   }
 
   private static CommandResult runAlertCases(String fileName) {

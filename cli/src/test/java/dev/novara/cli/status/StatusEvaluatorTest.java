@@ -12,9 +12,9 @@ import dev.novara.consensus.codec.Stall;
 import dev.novara.consensus.session.ClusterObserver.ReplicaFault;
 import dev.novara.consensus.session.ClusterObserver.Report;
 import dev.novara.consensus.session.ClusterObserver.View;
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.ingress.GatewayFault;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -230,9 +230,20 @@ class StatusEvaluatorTest {
     putProcess(Role.SEQUENCER, 1, ProcessState.REMOTE, Map.of());
     var leader =
         new Report(
-            SequencerState.ACTIVE, Stall.NONE, 7, 9, 9, 9, 1, leaderClients, leaderSenders, 5);
+            SequencerState.ACTIVE,
+            Stall.NONE,
+            7,
+            9,
+            9,
+            9,
+            1,
+            leaderClients,
+            leaderSenders,
+            5,
+            Map.of());
     var standby =
-        new Report(SequencerState.READY, Stall.NONE, 7, 9, 9, 9, 2, 0b101, standbySenders, 5);
+        new Report(
+            SequencerState.READY, Stall.NONE, 7, 9, 9, 9, 2, 0b101, standbySenders, 5, Map.of());
 
     ClusterStatus status = evaluateStatus(new View(5, Map.of(), Map.of(0, leader, 1, standby)));
 
@@ -345,27 +356,76 @@ class StatusEvaluatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the leader's count of gateways is not compared with the count of members",
-      failure = "expected: DEGRADED but was: HEALTHY")
   void gatewayThatTheLeaderHasLostIsAProblem() {
-    putProcess(
-        Role.SEQUENCER,
-        0,
-        ProcessState.RUNNING,
-        Map.of(
-            "active", 1L, "epoch", 7L, "synced_replicas", 5L, "ingress_gateways{shard=\"0\"}", 1L));
-    // The probe of a lost host gives REMOTE too.
-    putProcess(Role.GATEWAY, 0, ProcessState.REMOTE, Map.of());
-    putProcess(Role.GATEWAY, 1, ProcessState.REMOTE, Map.of());
+    ClusterStatus status = evaluateRemoteGateways(Map.of(GatewayFault.NO_LINK, ~0b01L), ~0b11L);
 
-    assertThat(evaluateStatus().health()).isEqualTo(Health.DEGRADED);
+    assertThat(status.health()).isEqualTo(Health.DEGRADED);
+    assertThat(status.problems()).singleElement().asString().startsWith("gateway1 has no link");
+    assertThat(status.gateways())
+        .extracting(ClusterStatus.Responder::state)
+        .containsExactly("remote", "unreachable");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BLOCKED, gateway1 is paused",
+    "NO_FEED, gateway1 has no feed",
+    "BEHIND, gateway1 answers no Logon",
+    "CERTIFICATE_EXPIRED, gateway1 has an expired certificate"
+  })
+  void faultOfAGatewayIsNamedFromAnotherHost(GatewayFault fault, String expectedProblem) {
+    ClusterStatus status =
+        evaluateRemoteGateways(Map.of(GatewayFault.NO_LINK, ~0b11L, fault, 0b10L), ~0b11L);
+
+    assertThat(status.problems()).singleElement().asString().startsWith(expectedProblem);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "neither a standby's readiness nor its count of replicas is read",
-      failure = "expected: DEGRADED but was: HEALTHY")
+  void sequencerThatReachesNoGatewayIsNamedFromAnotherHost() {
+    assertThat(evaluateRemoteGateways(Map.of(GatewayFault.NO_LINK, ~0L), ~0L).problems())
+        .filteredOn(problem -> problem.contains("reaches no gateway"))
+        .singleElement()
+        .asString()
+        .startsWith("sequencer0");
+    assertThat(evaluateRemoteGateways(Map.of(GatewayFault.NO_LINK, ~0b11L), ~0L).problems())
+        .singleElement()
+        .asString()
+        .startsWith("sequencer1 reaches no gateway");
+  }
+
+  @Test
+  void reportsWithoutGatewayMasksShowNoFault() {
+    assertThat(evaluateRemoteGateways(Map.of(), 0).health()).isEqualTo(Health.HEALTHY);
+  }
+
+  /** The probe of a lost host gives REMOTE too. */
+  private ClusterStatus evaluateRemoteGateways(
+      Map<GatewayFault, Long> leaderMasks, long standbyUnlinkedMask) {
+    for (int index = 0; index < 2; index++) {
+      putProcess(Role.SEQUENCER, index, ProcessState.REMOTE, Map.of());
+      putProcess(Role.GATEWAY, index, ProcessState.REMOTE, Map.of());
+    }
+    var leader = new Report(SequencerState.ACTIVE, Stall.NONE, 7, 9, 9, 9, 1, 0, 0, 5, leaderMasks);
+    var standby =
+        new Report(
+            SequencerState.READY,
+            Stall.NONE,
+            7,
+            9,
+            9,
+            9,
+            2,
+            0,
+            0,
+            5,
+            Map.of(GatewayFault.NO_LINK, standbyUnlinkedMask));
+    var view = new View(5, Map.of(), Map.of(0, leader, 1, standby));
+    return StatusEvaluator.evaluate(
+        RelayedObservations.completeAll(List.copyOf(processes.values()), view, _ -> false),
+        results);
+  }
+
+  @Test
   void standbyThatReachesNoQuorumIsAProblem() {
     putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
     putProcess(Role.SEQUENCER, 1, ProcessState.REMOTE, Map.of());
@@ -377,7 +437,6 @@ class StatusEvaluatorTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only a replica's flushed step is compared", failure = "lagging replicas")
   void replicaThatDoesNotApplyTheFinalStepsIsLagging() {
     var status =
         new ReplicaStatus(ReplicaState.SYNCED, true, false, 7, 1_000, 1_000, 6, 1, 1, 0, 0);
@@ -401,6 +460,7 @@ class StatusEvaluatorTest {
 
   private static Report createReport(
       SequencerState state, Stall stall, long clientLaneMask, int syncedCount) {
-    return new Report(state, stall, 7, 1_000, 1_004, 1_000, 0, clientLaneMask, 0, syncedCount);
+    return new Report(
+        state, stall, 7, 1_000, 1_004, 1_000, 0, clientLaneMask, 0, syncedCount, Map.of());
   }
 }

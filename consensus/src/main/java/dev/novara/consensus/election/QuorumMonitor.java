@@ -183,6 +183,13 @@ public final class QuorumMonitor {
     return syncedCount;
   }
 
+  /**
+   * As {@link #getSyncedCount}. A leader omits those whose votes are overdue, as on a hung disk.
+   */
+  public int getVotingCount() {
+    return isLeading ? voters.getSyncedCount() : syncedCount;
+  }
+
   /** Returns the count of synced replicas that receive heartbeats of an active sequencer. */
   public int getFollowingCount() {
     return followingCount;

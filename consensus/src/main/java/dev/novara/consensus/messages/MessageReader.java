@@ -9,6 +9,7 @@ import dev.novara.consensus.codec.MessageHeaderDecoder;
 import dev.novara.consensus.codec.PollReportDecoder;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
+import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
@@ -74,6 +75,7 @@ public final class MessageReader {
     return switch (decoder.sbeTemplateId()) {
       case ReplicaStatusDecoder.TEMPLATE_ID -> ReplicaStatusDecoder.restoreIdEncodingOffset();
       case ElectionRequestDecoder.TEMPLATE_ID -> ElectionRequestDecoder.restoreIdEncodingOffset();
+      case ReportDecoder.TEMPLATE_ID -> ReportDecoder.gatewayMasksEncodingOffset();
       case JoinDecoder.TEMPLATE_ID -> JoinDecoder.restoreIdEncodingOffset();
       case SnapshotChunkDecoder.TEMPLATE_ID -> SnapshotChunkDecoder.finalBlockIndexEncodingOffset();
       case PollReportDecoder.TEMPLATE_ID -> PollReportDecoder.dueFirmsEncodingOffset();

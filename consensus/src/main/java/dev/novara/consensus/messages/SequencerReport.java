@@ -1,10 +1,13 @@
 package dev.novara.consensus.messages;
 
 import dev.novara.consensus.codec.ReportDecoder;
+import dev.novara.consensus.codec.ReportEncoder;
 import dev.novara.consensus.codec.SequencerState;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.ProtocolVersions;
+import dev.novara.protocol.ingress.GatewayFault;
+import java.util.function.IntToLongFunction;
 
 /** The last known state of one sequencer. It affects timing and {@code status}, never safety. */
 public final class SequencerReport {
@@ -40,6 +43,8 @@ public final class SequencerReport {
 
   private SequencerState state = SequencerState.STARTING;
   private Stall stall = Stall.NONE;
+  private final long[] receivedGatewayMasks = new long[GatewayFault.COUNT];
+  private IntToLongFunction gatewayMaskSource = index -> receivedGatewayMasks[index];
 
   SequencerReport(int sequencerIndex, long timeoutNanos) {
     this.sequencerIndex = sequencerIndex;
@@ -68,12 +73,18 @@ public final class SequencerReport {
     pin = report.pin();
     membersVersion = report.membersVersion();
     maxProtocolVersion = report.maxProtocolVersion();
+    for (int index = 0; index < GatewayFault.COUNT; index++) {
+      receivedGatewayMasks[index] = report.gatewayMasks(index);
+    }
     return true;
   }
 
   public void write(MessageWriter writer) {
-    writer
-        .beginReport()
+    ReportEncoder encoder = writer.beginReport();
+    for (int index = 0; index < GatewayFault.COUNT; index++) {
+      encoder.gatewayMasks(index, gatewayMaskSource.applyAsLong(index));
+    }
+    encoder
         .reportNanos(reportNanos)
         .appliedStep(appliedStep)
         .lastStep(lastStep)
@@ -126,6 +137,19 @@ public final class SequencerReport {
     this.clientLaneMask = clientLaneMask;
     this.senderLaneMask = senderLaneMask;
     this.stall = stall;
+  }
+
+  /** {@code source} returns {@link #getGatewayMask} for the ordinal of a fault. */
+  public void setGatewayMaskSource(IntToLongFunction source) {
+    gatewayMaskSource = source;
+  }
+
+  /**
+   * Returns one bit for each gateway that has {@code fault}. It is 0 in a report that release 0.6.0
+   * has sent or relayed.
+   */
+  public long getGatewayMask(GatewayFault fault) {
+    return gatewayMaskSource.applyAsLong(fault.ordinal());
   }
 
   /** Among the sequencers of one lane directory, that with the highest {@code priority} leads. */

@@ -654,6 +654,11 @@ public final class Proposer implements QuorumBarrier {
     return monitor.getSyncedCount();
   }
 
+  /** See {@link QuorumMonitor#getVotingCount}. */
+  public int getVotingReplicaCount() {
+    return monitor.getVotingCount();
+  }
+
   public long getElectionCount() {
     return electionCount;
   }

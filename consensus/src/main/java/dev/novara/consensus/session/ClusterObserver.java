@@ -12,14 +12,17 @@ import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.consensus.messages.SequencerReport;
 import dev.novara.consensus.messages.SequencerReports;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -45,6 +48,14 @@ public final class ClusterObserver implements Network.Handler {
    */
   public record View(
       int answerCount, Map<Integer, ReplicaFault> faults, Map<Integer, Report> reports) {
+    /** Returns the report of the active sequencer with the highest epoch, or null. */
+    public @Nullable Report findLeaderReport() {
+      return reports.values().stream()
+          .filter(report -> report.state == SequencerState.ACTIVE)
+          .max(Comparator.comparingInt(Report::epoch))
+          .orElse(null);
+    }
+
     /** Returns this view without clients on the lanes of {@code laneMask}. */
     public View withoutClients(long laneMask) {
       Map<Integer, Report> newReports = new TreeMap<>(reports);
@@ -60,7 +71,8 @@ public final class ClusterObserver implements Network.Handler {
                   report.laneDirectoryId,
                   report.clientLaneMask & ~laneMask,
                   report.senderLaneMask,
-                  report.syncedCount));
+                  report.syncedCount,
+                  report.gatewayMasks));
       return new View(answerCount, faults, newReports);
     }
   }
@@ -76,7 +88,21 @@ public final class ClusterObserver implements Network.Handler {
       long laneDirectoryId,
       long clientLaneMask,
       long senderLaneMask,
-      int syncedCount) {}
+      int syncedCount,
+      Map<GatewayFault, Long> gatewayMasks) {
+    /** Returns whether the report shows {@code fault} for that gateway. */
+    public boolean hasGatewayFault(int gatewayIndex, GatewayFault fault) {
+      return gatewayIndex < Long.SIZE
+          && (gatewayMasks.getOrDefault(fault, 0L) >>> gatewayIndex & 1) != 0;
+    }
+
+    /** Returns whether the report shows a link to that gateway. One of release 0.6.0 shows none. */
+    public boolean hasGatewayLink(int gatewayIndex) {
+      return gatewayIndex < Long.SIZE
+          && gatewayMasks.getOrDefault(GatewayFault.NO_LINK, 0L) != 0
+          && !hasGatewayFault(gatewayIndex, GatewayFault.NO_LINK);
+    }
+  }
 
   private final ReplicaSession[] sessions = new ReplicaSession[Limits.REPLICA_COUNT];
   private final long nowNanos;
@@ -164,7 +190,9 @@ public final class ClusterObserver implements Network.Handler {
                 report.getLaneDirectoryId(),
                 report.getClientLaneMask(),
                 report.getSenderLaneMask(),
-                report.getSyncedCount()));
+                report.getSyncedCount(),
+                Arrays.stream(GatewayFault.values())
+                    .collect(Collectors.toMap(fault -> fault, report::getGatewayMask))));
       }
     }
     return new View(answerCount, faults, copies);

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.codec.ElectionRequestDecoder;
+import dev.novara.consensus.codec.JoinDecoder;
 import dev.novara.consensus.codec.PollReportDecoder;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.codec.ReplicaStatusDecoder;
+import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.protocol.EpochHistory;
@@ -146,6 +150,18 @@ class MessageTest {
     wrapFrame(toVersion9(frame));
     assertThatThrownBy(() -> reader.readFields(new SnapshotChunkDecoder()))
         .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void messagesOfVersion8HaveNeitherARestoreIdNorGatewayMasks() {
+    wrapFrame("0c000c0001000800" + "03000000" + "0100000000000000");
+    assertThat(reader.readFields(new JoinDecoder()).restoreId()).isZero();
+    wrapFrame("11000a0001000800" + "01".repeat(17));
+    assertThat(reader.readFields(new ElectionRequestDecoder()).restoreId()).isZero();
+    wrapFrame("7e00020001000800" + "01".repeat(126));
+    assertThat(reader.readFields(new ReplicaStatusDecoder()).restoreId()).isZero();
+    wrapFrame("5600060001000800" + "01".repeat(86));
+    assertThat(reader.readFields(new ReportDecoder()).gatewayMasks(0)).isZero();
   }
 
   @Test

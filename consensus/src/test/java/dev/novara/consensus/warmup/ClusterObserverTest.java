@@ -8,6 +8,7 @@ import dev.novara.consensus.session.ClusterObserver.ReplicaFault;
 import dev.novara.consensus.session.ClusterObserver.Report;
 import dev.novara.consensus.session.ClusterObserver.View;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.protocol.net.Principal;
 import java.time.Duration;
 import java.util.HashSet;
@@ -44,6 +45,35 @@ final class ClusterObserverTest {
     assertThat(view.faults()).containsOnlyKeys(0, 2, 3).containsValue(ReplicaFault.DISK_FULL);
     assertThat(view.reports()).containsOnlyKeys(0);
     assertThat(view.reports().get(0).syncedCount()).isOne();
+  }
+
+  @Test
+  void leaderCountsNoReplicaWithAHungDisk() {
+    cluster.runUntil(cluster.startSequencer(0)::isServing);
+    cluster.runTimeouts(1);
+    cluster.stalledDisks.addAll(List.of(3, 4));
+    cluster.addSteps(0, 1);
+    cluster.runTimeouts(12);
+    assertThat(readView().findLeaderReport().syncedCount()).isEqualTo(3);
+
+    cluster.stalledDisks.clear();
+    cluster.runTimeouts(1);
+    assertThat(readView().findLeaderReport().syncedCount()).isEqualTo(5);
+  }
+
+  @Test
+  void replicasRelayTheFaultsOfGateways() {
+    cluster.runUntil(cluster.startSequencer(0)::isServing);
+    cluster.getProposer(0).getOwnReport().setGatewayMaskSource(faultIndex -> 1L << faultIndex);
+    cluster.runTimeouts(1);
+
+    Report report = readView().findLeaderReport();
+
+    for (GatewayFault fault : GatewayFault.values()) {
+      assertThat(report.gatewayMasks()).containsEntry(fault, fault.getBit());
+    }
+    assertThat(report.hasGatewayLink(0)).isFalse();
+    assertThat(report.hasGatewayLink(1)).isTrue();
   }
 
   private void replaceStorage(int index) {

@@ -8,6 +8,7 @@ import dev.novara.gateway.link.ShardPort;
 import dev.novara.gateway.log.LogFollower;
 import dev.novara.gateway.log.ReplicaQueries;
 import dev.novara.gateway.transport.SharedFiles;
+import dev.novara.gateway.transport.TlsFiles;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.NoOpIdleStrategy;
 import org.agrona.concurrent.SleepingIdleStrategy;
+import org.agrona.concurrent.SystemEpochClock;
 import org.agrona.concurrent.SystemNanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +100,9 @@ public final class BinaryGateway implements AutoCloseable {
             new ReplicaQueries(queryFactory, "replay-queries")::findFirstOrderStep,
             () -> acceptor != null && acceptor.hasLogins(),
             SystemNanoClock.INSTANCE);
+    var health =
+        new GatewayHealth(
+            counters, TlsFiles.readExpiry(files.certificateFile()), SystemEpochClock.INSTANCE);
     List<ShardAgent> agents = new ArrayList<>();
     for (int shard = 0; shard < shards.shardCount(); shard++) {
       var network = new TcpNetwork(credentials, TcpSettings.INGRESS);
@@ -112,7 +117,8 @@ public final class BinaryGateway implements AutoCloseable {
               orderQueries,
               config.idleMode() == IdleMode.SPIN ? SPIN_NANOS : 0,
               counters.getCounter("binary_sessions"),
-              counters.getCounter(CounterNames.GATEWAY_CYCLES)));
+              counters.getCounter(CounterNames.GATEWAY_CYCLES),
+              health));
     }
     threads.start(follower, new SleepingIdleStrategy(FOLLOWER_SLEEP_NANOS), CpuAffinity.UNPINNED);
     agents.forEach(agent -> threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED));

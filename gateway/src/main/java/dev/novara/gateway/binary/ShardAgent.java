@@ -55,6 +55,7 @@ final class ShardAgent implements Agent, Venue {
   private final long spinNanos;
   private final AtomicCounter boundSessionCount;
   private final AtomicCounter cycleCount;
+  private final GatewayHealth health;
   private final Queue<Login> newLogins = new ConcurrentLinkedQueue<>();
   private final IdentityHashMap<BinarySession, Member> members = new IdentityHashMap<>();
   private final Queue<Member> readableMembers = new ArrayDeque<>();
@@ -77,7 +78,9 @@ final class ShardAgent implements Agent, Venue {
       ReplicaQueries queries,
       long spinNanos,
       AtomicCounter boundSessionCount,
-      AtomicCounter cycleCount) {
+      AtomicCounter cycleCount,
+      GatewayHealth health) {
+    this.health = health;
     this.cycleCount = cycleCount;
     this.shard = shard;
     this.network = network;
@@ -89,6 +92,7 @@ final class ShardAgent implements Agent, Venue {
     maxNoticeDelayNanos = finalityBoundNanos / 10;
     endpoint = new IngressEndpoint(network, SystemNanoClock.INSTANCE, timing);
     endpoint.setTickSize(tickSize);
+    endpoint.setFaultBits(health.readFaultBits());
     port = new ShardPort(endpoint, network::wakeUp);
   }
 
@@ -118,6 +122,7 @@ final class ShardAgent implements Agent, Venue {
     if (nowNanos - checkNanos > CHECK_INTERVAL_NANOS) {
       checkNanos = nowNanos;
       checkSessions(nowNanos);
+      endpoint.setFaultBits(health.readFaultBits());
     }
     scheduleNotices(workCount == 0 && !hasPendingWrites, nowNanos);
     // What a read has queued for the link leaves in the next poll, so the writes come first.

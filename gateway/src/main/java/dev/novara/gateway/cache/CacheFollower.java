@@ -168,6 +168,11 @@ public final class CacheFollower implements AutoCloseable {
     return failure == null ? 0 : lanes.size();
   }
 
+  /** Returns the count of lanes whose Logons wait until the caches have caught up. */
+  public int getBehindLaneCount() {
+    return failure != null || isCurrent() || isLogWithoutRecords ? 0 : lanes.size();
+  }
+
   /**
    * Waits for up to {@code waitNanos}, applies what has arrived, and returns a work count.
    *

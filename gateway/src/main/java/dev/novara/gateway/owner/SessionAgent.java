@@ -13,6 +13,7 @@ import dev.novara.gateway.transport.Logon;
 import dev.novara.gateway.transport.SessionHandler;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.ingress.GatewayFault;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,11 +54,13 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
   private final AtomicCounter connectionCount;
   private final InputShare input;
   private final AtomicCounter failedLaneCount;
+  private final AtomicCounter behindLaneCount;
   private final AtomicLong timerCount = new AtomicLong();
   private final AtomicBoolean isWaiting = new AtomicBoolean();
   private Set<Integer> unimportedFirms = Set.of();
   private int reportedConnectionCount;
   private int reportedFailedLaneCount;
+  private int reportedBehindLaneCount;
   private long timerNanos;
   private long waitNanos;
   private boolean isAwaitingLog;
@@ -74,7 +77,10 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
     cycleCount = counters.getCounter(CounterNames.GATEWAY_CYCLES);
     connectionCount = counters.getCounter("fix_sessions");
     input = new InputShare(counters.getCounter("fix_received_messages_total"));
-    failedLaneCount = counters.getCounter("fix_lanes_without_feed");
+    failedLaneCount = counters.getCounter(GatewayFault.NO_FEED.getCounterName());
+    behindLaneCount = counters.getCounter(GatewayFault.BEHIND.getCounterName());
+    reportedBehindLaneCount = lanes.size();
+    behindLaneCount.getAndAdd(reportedBehindLaneCount);
     var unused = counters.getCounter("fix_busy_requests_total");
     unused = counters.getCounter(FirmOwner.INVALID_STATE_COUNTER_NAME);
     timerNanos = context.clock().nanoTime();
@@ -211,6 +217,7 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
         nowNanos - (timerNanos - TIMER_INTERVAL_NANOS) - HeartbeatTimer.MAX_CHECK_INTERVAL_NANOS;
     timerNanos = nowNanos + TIMER_INTERVAL_NANOS;
     timerCount.incrementAndGet();
+    publishLaneCounts();
     boolean hasOutage =
         follower.checkOutage(owners.keySet().stream().anyMatch(context.link()::hasSequencer));
     for (FirmOwner owner : owners.values()) {
@@ -244,8 +251,14 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
     cycleCount.increment();
     connectionCount.getAndAdd(count - reportedConnectionCount);
     reportedConnectionCount = count;
+  }
+
+  private void publishLaneCounts() {
     failedLaneCount.getAndAdd(follower.getFailedLaneCount() - reportedFailedLaneCount);
     reportedFailedLaneCount = follower.getFailedLaneCount();
+    int behindCount = follower.getBehindLaneCount();
+    behindLaneCount.getAndAdd(behindCount - reportedBehindLaneCount);
+    reportedBehindLaneCount = behindCount;
   }
 
   private boolean tryAnswerQuery(TickSizeQuery query) {

@@ -20,7 +20,7 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.Signature;
-import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
@@ -75,16 +75,7 @@ public final class TlsFiles {
         AtomicFiles.renameDurably(newCertificateFile, certificateFile);
       }
       PrivateDirectories.removeOthersPermissions(keyFile);
-      Certificate[] chain;
-      try (InputStream input = Files.newInputStream(certificateFile)) {
-        chain =
-            CertificateFactory.getInstance("X.509")
-                .generateCertificates(input)
-                .toArray(Certificate[]::new);
-      }
-      if (chain.length == 0) {
-        throw new NovaraException(certificateFile + " holds no certificate");
-      }
+      X509Certificate[] chain = readChain(certificateFile);
       var keyStore = KeyStore.getInstance("PKCS12");
       keyStore.load(null, null);
       PrivateKey key = readKey(keyFile, chain[0].getPublicKey().getAlgorithm());
@@ -92,10 +83,13 @@ public final class TlsFiles {
         throw new NovaraException(
             keyFile + " is not the key of the first certificate in " + certificateFile);
       }
-      if (hosts.length > 0
-          && chain.length == 1
-          && chain[0] instanceof X509Certificate certificate) {
-        chain[0] = addHost(certificateFile, certificate, key, hosts[0]);
+      if (hosts.length > 0 && chain.length == 1) {
+        chain[0] = addHost(certificateFile, chain[0], key, hosts[0]);
+      }
+      Instant expiry = chain[0].getNotAfter().toInstant();
+      if (expiry.isBefore(Instant.now())) {
+        LOGGER.log(
+            Level.WARNING, certificateFile + " expired at " + expiry + ", so no firm can connect");
       }
       keyStore.setKeyEntry("gateway", key, new char[0], chain);
       var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
@@ -107,6 +101,30 @@ public final class TlsFiles {
       throw new NovaraException(
           "cannot use %s and %s: %s".formatted(certificateFile, keyFile, exception.getMessage()),
           exception);
+    }
+  }
+
+  /** Returns the end of the validity of the first certificate in {@code certificateFile}. */
+  public static Instant readExpiry(Path certificateFile) throws IOException {
+    try {
+      return readChain(certificateFile)[0].getNotAfter().toInstant();
+    } catch (CertificateException exception) {
+      throw new NovaraException(
+          "cannot use " + certificateFile + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  private static X509Certificate[] readChain(Path certificateFile)
+      throws IOException, CertificateException {
+    try (InputStream input = Files.newInputStream(certificateFile)) {
+      X509Certificate[] chain =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toArray(X509Certificate[]::new);
+      if (chain.length == 0) {
+        throw new NovaraException(certificateFile + " holds no certificate");
+      }
+      return chain;
     }
   }
 

@@ -2,7 +2,6 @@ package dev.novara.gateway.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.protocol.ExpectedToFail;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -24,9 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class ExpiredCertificateTest {
   @Test
-  @ExpectedToFail(
-      value = "nothing reads the certificate's validity period",
-      failure = "logged messages")
   void expiredCertificateIsReported(@TempDir Path directory) throws Exception {
     KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
     var name = new X500Name("CN=gateway.example");
@@ -48,6 +44,7 @@ final class ExpiredCertificateTest {
     }
 
     assertThat(messages).as("logged messages").anyMatch(message -> message.contains("expired"));
+    assertThat(TlsFiles.readExpiry(directory.resolve("tls.crt"))).isEqualTo(end.toInstant());
   }
 
   private static void writePem(Path file, Object value) throws IOException {

@@ -51,6 +51,7 @@ public final class IngressEndpoint {
   private final BitSet liveFirms = new BitSet(Limits.MAX_FIRMS);
 
   private long tickSizeCode;
+  private long faultBits;
   private long lastSessionId;
   private long reportNanos;
 
@@ -89,6 +90,11 @@ public final class IngressEndpoint {
   /** States the gateway's tick size on each link. Call it before the first poll. */
   public void setTickSize(BigDecimal tickSize) {
     tickSizeCode = TickSizeCodes.encodeSize(tickSize);
+  }
+
+  /** Sets the bits of the {@link GatewayFault}s that each later report has. */
+  public void setFaultBits(long bits) {
+    faultBits = bits;
   }
 
   /** Ends the current frames, so that the running or the next poll writes them. */
@@ -191,7 +197,7 @@ public final class IngressEndpoint {
     for (int index = 0; index < links.size(); index++) {
       Link link = links.get(index);
       long[] words = link.isFirstVersion ? liveFirms.toLongArray() : NO_WORDS;
-      link.writer.beginMessage(IngressMessages.LIVE_FIRMS, 0, 0, words.length * Long.BYTES);
+      link.writer.beginMessage(IngressMessages.LIVE_FIRMS, 0, faultBits, words.length * Long.BYTES);
       for (long word : words) {
         link.writer.putWord(word);
       }

@@ -29,7 +29,8 @@ public final class IngressMessages {
 
   /**
    * Body: one bit for each firm whose client has polled, up to the last word that is not 0. From
-   * protocol version 2 on it is empty, and follows the {@link #POLLS} of a report.
+   * protocol version 2 on it is empty, and follows the {@link #POLLS} of a report. Key: the bits of
+   * the gateway's {@link GatewayFault}s.
    */
   public static final int LIVE_FIRMS = 4;
 

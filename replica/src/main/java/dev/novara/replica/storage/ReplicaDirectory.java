@@ -1,6 +1,5 @@
 package dev.novara.replica.storage;
 
-import dev.novara.replica.storage.snapshot.SnapshotVerifier;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
@@ -20,6 +19,7 @@ import dev.novara.replica.storage.log.LogRecovery;
 import dev.novara.replica.storage.log.Segment;
 import dev.novara.replica.storage.log.SegmentChain;
 import dev.novara.replica.storage.snapshot.SnapshotStore;
+import dev.novara.replica.storage.snapshot.SnapshotVerifier;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -73,7 +73,9 @@ public final class ReplicaDirectory implements AutoCloseable {
     this.log = log;
     this.snapshots = snapshots;
     isStartMissing = log.getFirstBlockIndex() > metadata.getBounds().firstBlockIndex();
-    snapshotVerifier = new SnapshotVerifier(disk, snapshots, log::getFirstBlockIndex, recoveredSnapshot.position().blockIndex());
+    snapshotVerifier =
+        new SnapshotVerifier(
+            disk, snapshots, log::getFirstBlockIndex, recoveredSnapshot.position().blockIndex());
     archive = new LogArchive(disk, log, snapshots);
     unfetchedBlocks = new UnfetchedBlocks(disk);
   }
@@ -128,13 +130,14 @@ public final class ReplicaDirectory implements AutoCloseable {
       long snapshotBlockIndex = snapshot.position().blockIndex();
       SegmentChain chain = SegmentChain.read(disk);
       // A log whose snapshot is lost is still needed by the elections, until its repair.
-      long coveredIndex = Math.max(snapshotBlockIndex, stored.newest().bounds().findPrunedBlockIndex(chain.segments()));
+      long coveredIndex =
+          Math.max(
+              snapshotBlockIndex, stored.newest().bounds().findPrunedBlockIndex(chain.segments()));
       LogRecovery recovery =
           LogRecovery.findIntactPrefix(disk, chain, coveredIndex, settings.minVerifiedBytes());
       if (recovery.report().outcome() == Outcome.DAMAGED) {
         recovery =
-            Objects.requireNonNullElse(
-                recovery.skipFinalDamage(disk, coveredIndex), recovery);
+            Objects.requireNonNullElse(recovery.skipFinalDamage(disk, coveredIndex), recovery);
       }
       report = report.combine(recovery.report().outcome(), recovery.report().description());
       List<Segment> segments = recovery.chain().segments();

@@ -213,7 +213,8 @@ public final class StoredLog {
     String defect = findLossDefect();
     ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
     return defect != null
-        && (stored == null || !defect.equals(stored.newest().bounds().findStartDefect(chain.segments())));
+        && (stored == null
+            || !defect.equals(stored.newest().bounds().findStartDefect(chain.segments())));
   }
 
   private @Nullable String findDiscardedBlocksDefect() {

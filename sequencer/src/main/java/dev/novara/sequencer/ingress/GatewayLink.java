@@ -4,6 +4,7 @@ import dev.novara.book.VenueControls;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.TickSizeCodes;
+import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.LinkWriter;
@@ -40,6 +41,7 @@ final class GatewayLink {
   private int sentEpoch;
   private long sentFinalStep;
   private long tickSizeCode;
+  private long faultBits;
 
   GatewayLink(
       int gatewayIndex,
@@ -98,6 +100,15 @@ final class GatewayLink {
     tickSizeCode = code;
   }
 
+  void setFaultBits(long bits) {
+    faultBits = bits;
+  }
+
+  /** Returns the bits of the {@link GatewayFault}s that the open link has reported last. */
+  long getFaultBits() {
+    return faultBits;
+  }
+
   boolean hasConnection(Connection candidate) {
     return Objects.equals(connection, candidate);
   }
@@ -145,6 +156,7 @@ final class GatewayLink {
     connection = null;
     isOpen = false;
     tickSizeCode = 0;
+    faultBits = 0;
     retryIntervals = Math.min(retryIntervals + 1, MAX_RETRY_INTERVALS);
     retryNanos = nowNanos + (long) retryIntervals * timing.getReportIntervalNanos();
   }

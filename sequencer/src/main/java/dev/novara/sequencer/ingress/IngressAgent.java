@@ -228,6 +228,7 @@ public final class IngressAgent implements Agent {
       followMemberState(startNanos);
       binder.endTimedOutSessions();
       counters.gateways.setRelease(presentCount);
+      exchange.publishGatewayMasks(shard, links);
     }
     long endNanos = clock.nanoTime();
     long delayNanos = timeoutNanos == 0 ? NETWORK_DELAY_FACTOR * (endNanos - startNanos) : 0;
@@ -316,7 +317,10 @@ public final class IngressAgent implements Agent {
                     getWord(buffer, offset, 2)));
         case IngressMessages.END_RESERVATION -> binder.onReservationEnd(link, key, firm);
         case IngressMessages.POLLS -> onPolls(key, buffer, offset, length);
-        case IngressMessages.LIVE_FIRMS -> onLiveFirms(buffer, offset, length);
+        case IngressMessages.LIVE_FIRMS -> {
+          link.setFaultBits(key);
+          onLiveFirms(buffer, offset, length);
+        }
         default -> throw new MalformedDataException("a gateway sent a message of type " + type);
       }
     }

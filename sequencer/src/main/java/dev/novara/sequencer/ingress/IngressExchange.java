@@ -1,6 +1,7 @@
 package dev.novara.sequencer.ingress;
 
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressShards;
 import java.util.BitSet;
@@ -26,6 +27,7 @@ public final class IngressExchange {
   private static final int ACKNOWLEDGED_WORD = 0;
   private static final int REACHES_GATEWAY = 1;
   private static final int CYCLE_COUNT = 2;
+  private static final int GATEWAY_MASKS = 3;
 
   private static final long NO_POLL = Long.MAX_VALUE;
 
@@ -98,6 +100,18 @@ public final class IngressExchange {
     return shards.laneMask();
   }
 
+  /**
+   * Returns one bit for each of the first 64 gateways that has the {@link GatewayFault} with the
+   * ordinal {@code faultIndex} on any shard.
+   */
+  public long getGatewayMask(int faultIndex) {
+    long mask = 0;
+    for (int shard = 0; shard < shards.shardCount(); shard++) {
+      mask |= words.getAcquire(getIndex(shard, GATEWAY_MASKS + faultIndex));
+    }
+    return mask;
+  }
+
   /** Returns the earliest time at which a call has seen the latest cycle of an ingress thread. */
   public long sampleAdvanceNanos(long nowNanos) {
     long oldestNanos = nowNanos;
@@ -162,6 +176,21 @@ public final class IngressExchange {
     words.setRelease(getIndex(shard, REACHES_GATEWAY), reachesGateway ? 1 : 0);
     int index = getIndex(shard, CYCLE_COUNT);
     words.setRelease(index, words.getPlain(index) + 1);
+  }
+
+  /** A gateway of which the sequencer does not know has no link either. */
+  void publishGatewayMasks(int shard, GatewayLink[] links) {
+    for (int faultIndex = 0; faultIndex < GatewayFault.COUNT; faultIndex++) {
+      long mask = 0;
+      for (int index = 0; index < Long.SIZE; index++) {
+        long faultBits =
+            index < links.length && links[index].isOpen()
+                ? links[index].getFaultBits()
+                : GatewayFault.NO_LINK.getBit();
+        mask |= (faultBits >>> faultIndex & 1) << index;
+      }
+      words.setRelease(getIndex(shard, GATEWAY_MASKS + faultIndex), mask);
+    }
   }
 
   void addPoll(int firm, long newSilentNanos) {

@@ -266,7 +266,9 @@ public final class FileSystemDisk implements Disk {
   public void markExternalArchive() throws IOException {
     Path archive = directory.resolve(ARCHIVE_NAME);
     List<StoredFile> files =
-        Files.exists(directory.resolve(EXTERNAL_MARKER_NAME)) ? List.of() : StoredFile.listArchivedFiles(this);
+        Files.exists(directory.resolve(EXTERNAL_MARKER_NAME))
+            ? List.of()
+            : StoredFile.listArchivedFiles(this);
     if (files.isEmpty()) {
       return;
     }

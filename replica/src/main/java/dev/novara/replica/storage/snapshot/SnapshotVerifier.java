@@ -31,7 +31,10 @@ public final class SnapshotVerifier {
 
   /** {@code newestIntactIndex} is the block of the snapshot that the start has verified, or 0. */
   public SnapshotVerifier(
-      Disk disk, SnapshotStore store, LongSupplier firstBlockIndexSupplier, long newestIntactIndex) {
+      Disk disk,
+      SnapshotStore store,
+      LongSupplier firstBlockIndexSupplier,
+      long newestIntactIndex) {
     this.disk = disk;
     this.store = store;
     this.firstBlockIndexSupplier = firstBlockIndexSupplier;
@@ -63,7 +66,8 @@ public final class SnapshotVerifier {
   /** Records it if no intact snapshot reaches the log's first block. Any thread may call it. */
   public void checkCoverage() {
     long baseIndex = getBaseIndex();
-    if (getUncoveredBlockIndex() == 0 && store.findNewestPrefix().position().blockIndex() < baseIndex) {
+    if (getUncoveredBlockIndex() == 0
+        && store.findNewestPrefix().position().blockIndex() < baseIndex) {
       uncoveredBlockIndex = baseIndex;
     }
   }
@@ -99,7 +103,11 @@ public final class SnapshotVerifier {
   private boolean isDamaged(long blockIndex) {
     var file =
         new StoredFile(
-            disk, SnapshotStore.formatName(blockIndex), blockIndex, FileNames.SNAPSHOT_SUFFIX, null);
+            disk,
+            SnapshotStore.formatName(blockIndex),
+            blockIndex,
+            FileNames.SNAPSHOT_SUFFIX,
+            null);
     try (SnapshotFile snapshot = file.openSnapshot(store.getClusterId())) {
       snapshot.verifyChecksum();
       return false;

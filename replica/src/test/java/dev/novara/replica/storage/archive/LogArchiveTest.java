@@ -437,7 +437,8 @@ final class LogArchiveTest {
     for (int startCount = 1; startCount <= 2; startCount++) {
       try (ReplicaDirectory restarted = BlockChain.openDirectory(disk)) {
         assertThat(restarted.verifyNextSnapshot()).isTrue();
-        assertThat(restarted.getDamagedBlockIndex()).isEqualTo(restarted.getLog().getFirstBlockIndex() - 1);
+        assertThat(restarted.getDamagedBlockIndex())
+            .isEqualTo(restarted.getLog().getFirstBlockIndex() - 1);
         assertThat(restarted.discardDamagedBlocks()).isFalse();
       }
     }
