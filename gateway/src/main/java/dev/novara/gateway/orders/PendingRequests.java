@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.agrona.collections.Hashing;
 import org.agrona.concurrent.EpochMicroClock;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class PendingRequests {
   /** A firm with this many requests that are not final gets BUSY for further orders. */
   public static final int MAX_COUNT = 4096;
+
+  /** The counter that has the id of the log's incarnation. */
+  public static final String INCARNATION_NAME = "incarnation";
 
   private static final String NEXT_ID_NAME = "next_id";
 
@@ -128,8 +132,20 @@ public final class PendingRequests {
     }
   }
 
+  /**
+   * Continues after {@code lastId} of another program. If that is above the time, a lost history
+   * can have continued there too, so each restore has its own random distance, below 2^32.
+   */
+  void skipForeignIds(long lastId) {
+    long incarnation =
+        Objects.requireNonNullElse(
+            store.findValue(Table.COUNTER, INCARNATION_NAME, Long.class), 0L);
+    long distance = Integer.toUnsignedLong(Hashing.hash(incarnation));
+    skipIds(lastId > utcClock.microTime() ? lastId + distance : lastId);
+  }
+
   /** Makes all further ids greater than {@code lastId}. */
-  void skipIds(long lastId) {
+  private void skipIds(long lastId) {
     nextId.setValue(Math.max(nextId.getValue(), lastId + 1));
   }
 

@@ -128,7 +128,7 @@ public final class ResultHandler {
         request.hasTarget()
             && (target == null || !target.equals(findRestingOrder(result.targetId())));
     if (reason == RejectReason.DUPLICATE_ID && result.detail() < MAX_ADOPTED_ID) {
-      pendingRequests.skipIds(result.detail());
+      pendingRequests.skipForeignIds(result.detail());
       rejectRequest(request, Rejection.BUSY, stamp);
     } else if (isOtherTarget
         && (reason == RejectReason.NONE

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.gateway.model.FixSimulation;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,9 +81,6 @@ final class RestoredSessionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the backup lacks the time at which the lost ids began",
-      failure = "the OrderID after the restore")
   void noOrderIdIsRepeatedIfTheBackupPrecedesTheFirstRequestAfterALargeBinaryId() {
     venue.enterOrder(firm.number, 1000 * venue.getTimeMicros(), OrderFlags.BUY, 1, 1);
     simulation.runFor(10);
