@@ -5,6 +5,7 @@ import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.launch.CounterNames;
 import dev.novara.gateway.link.RelayFirmLink;
 import dev.novara.gateway.link.ShardPort;
+import dev.novara.gateway.link.ShardRouter;
 import dev.novara.gateway.log.LogFollower;
 import dev.novara.gateway.log.ReplicaQueries;
 import dev.novara.gateway.transport.SharedFiles;
@@ -43,13 +44,13 @@ public final class BinaryGateway implements AutoCloseable {
   private static final long SPIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final @Nullable BinaryAcceptor acceptor;
-  private final IngressShards shards;
+  private final ShardRouter router;
   private final List<ShardPort> ports;
 
   private BinaryGateway(
-      @Nullable BinaryAcceptor acceptor, IngressShards shards, List<ShardPort> ports) {
+      @Nullable BinaryAcceptor acceptor, ShardRouter router, List<ShardPort> ports) {
     this.acceptor = acceptor;
-    this.shards = shards;
+    this.router = router;
     this.ports = ports;
   }
 
@@ -57,7 +58,7 @@ public final class BinaryGateway implements AutoCloseable {
    * Returns a link for one other thread. Any thread can call {@code wakeUp} when the link has work.
    */
   public RelayFirmLink createFirmLink(Runnable wakeUp) {
-    return new RelayFirmLink(shards, ports, wakeUp);
+    return new RelayFirmLink(router, ports, wakeUp);
   }
 
   /** Closes the listening port. */
@@ -77,6 +78,7 @@ public final class BinaryGateway implements AutoCloseable {
     ClusterConfig.Gateway gateway = config.gateways().get(index);
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     IngressShards shards = IngressShards.from(config);
+    var router = new ShardRouter(shards);
     SharedFiles files = SharedFiles.load(config, index);
     BinaryAcceptor acceptor =
         gateway.binaryPort() == 0
@@ -110,6 +112,7 @@ public final class BinaryGateway implements AutoCloseable {
       agents.add(
           new ShardAgent(
               shard,
+              router,
               network,
               IngressTiming.from(config),
               gateway.tickSize(),
@@ -123,8 +126,8 @@ public final class BinaryGateway implements AutoCloseable {
     threads.start(follower, new SleepingIdleStrategy(FOLLOWER_SLEEP_NANOS), CpuAffinity.UNPINNED);
     agents.forEach(agent -> threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED));
     if (acceptor != null) {
-      acceptor.start(login -> agents.get(shards.findShard(login.firm)).addLogin(login));
+      acceptor.start(login -> agents.get(router.findShard(login.firm)).addLogin(login));
     }
-    return new BinaryGateway(acceptor, shards, agents.stream().map(ShardAgent::getPort).toList());
+    return new BinaryGateway(acceptor, router, agents.stream().map(ShardAgent::getPort).toList());
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.novara.gateway.binary.BinaryAcceptor.Login;
 import dev.novara.gateway.link.ShardPort;
+import dev.novara.gateway.link.ShardRouter;
 import dev.novara.gateway.log.LogFollower;
 import dev.novara.gateway.log.Replay;
 import dev.novara.gateway.log.ReplicaQueries;
@@ -45,6 +46,7 @@ final class ShardAgent implements Agent, Venue {
   private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
   private final int shard;
+  private final ShardRouter router;
   private final TcpNetwork network;
   private final IngressEndpoint endpoint;
   private final ShardPort port;
@@ -71,6 +73,7 @@ final class ShardAgent implements Agent, Venue {
   /** {@code spinNanos} is how long the thread keeps polling after a client's message. */
   ShardAgent(
       int shard,
+      ShardRouter router,
       TcpNetwork network,
       IngressTiming timing,
       BigDecimal tickSize,
@@ -83,6 +86,7 @@ final class ShardAgent implements Agent, Venue {
     this.health = health;
     this.cycleCount = cycleCount;
     this.shard = shard;
+    this.router = router;
     this.network = network;
     this.follower = follower;
     this.queries = queries;
@@ -199,10 +203,15 @@ final class ShardAgent implements Agent, Venue {
   }
 
   private void checkSessions(long nowNanos) {
+    if (hasSequencer()) {
+      router.setLeaderLaneMask(endpoint.getLeaderLaneMask());
+    }
     int boundCount = 0;
     for (Member member : members.values()) {
       if (member.login.isRevoked) {
         member.session.logOut(true, "the password was revoked");
+      } else if (!member.session.isBound() && router.findShard(member.login.firm) != shard) {
+        member.session.logOut(false, "the firm's lane has moved to another shard: connect again");
       }
       member.session.checkIdleTimeout(nowNanos);
       boundCount += member.session.isBound() ? 1 : 0;

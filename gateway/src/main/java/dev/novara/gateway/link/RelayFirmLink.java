@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
-import dev.novara.protocol.ingress.IngressShards;
 import dev.novara.protocol.ingress.UnbindCause;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * its bindings bound its queues.
  */
 public final class RelayFirmLink implements FirmLink {
-  private final IngressShards shards;
+  private final ShardRouter router;
   private final List<ShardPort> ports;
   private final TaskQueue callbacks;
 
@@ -27,8 +26,8 @@ public final class RelayFirmLink implements FirmLink {
   private final Set<Relay> openRelays = ConcurrentHashMap.newKeySet();
 
   /** Any thread can call {@code wakeUp}, when {@link #poll} has work. */
-  public RelayFirmLink(IngressShards shards, List<ShardPort> ports, Runnable wakeUp) {
-    this.shards = shards;
+  public RelayFirmLink(ShardRouter router, List<ShardPort> ports, Runnable wakeUp) {
+    this.router = router;
     this.ports = List.copyOf(ports);
     callbacks = new TaskQueue(wakeUp);
   }
@@ -78,7 +77,7 @@ public final class RelayFirmLink implements FirmLink {
   }
 
   private ShardPort getPort(int firm) {
-    return ports.get(shards.findShard(firm));
+    return ports.get(router.findShard(firm));
   }
 
   /** Is the session on the link's thread, and its listener on the shard's. */

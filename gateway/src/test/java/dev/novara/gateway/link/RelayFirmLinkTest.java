@@ -18,7 +18,7 @@ final class RelayFirmLinkTest implements FirmBinding.Listener {
   private final ScriptedLinks links = new ScriptedLinks();
   private final ShardPort port = new ShardPort(links.endpoint, () -> {});
   private final RelayFirmLink link =
-      new RelayFirmLink(new IngressShards(1, 1, 1), List.of(port), () -> {});
+      new RelayFirmLink(new ShardRouter(new IngressShards(1, 1, 1)), List.of(port), () -> {});
   private final List<String> callbacks = new ArrayList<>();
 
   /** An unbound session still reserves its firm. */

@@ -110,6 +110,12 @@ public final class IngressEndpoint {
     return leader == null ? 0 : leader.epoch;
   }
 
+  /** Returns the network lanes that the sequencer of {@link #getLeaderEpoch} has named, or 0. */
+  public long getLeaderLaneMask() {
+    Link leader = findLeader();
+    return leader == null ? 0 : leader.laneMask;
+  }
+
   /**
    * Starts a session. A later poll calls {@code onBound} or {@code onUnbound}.
    *
@@ -281,6 +287,7 @@ public final class IngressEndpoint {
 
     int epoch;
     long lastFinalStep;
+    long laneMask;
 
     /** A lower bound of the sequencer's clock minus this one's. */
     long clockOffsetNanos;
@@ -320,6 +327,10 @@ public final class IngressEndpoint {
           clockOffsetNanos = getWord(buffer, offset, 1) - clock.nanoTime();
         }
         onStatus((int) key, getWord(buffer, offset, 0));
+        return;
+      }
+      if (type == IngressMessages.NETWORK_LANES) {
+        laneMask = key;
         return;
       }
       if (type < IngressMessages.STATUS) {

@@ -82,6 +82,11 @@ public final class IngressMessages {
   /** Key: session id. Body: the bytes of gateway records that have left the session's window. */
   public static final int RECORD_CREDIT = 21;
 
+  /**
+   * Key: one bit for each network lane of the sequencer. It starts a link of protocol version 2.
+   */
+  public static final int NETWORK_LANES = 22;
+
   /** The bytes of a session's gateway records, with their headers, that may await a credit. */
   public static final int RECORD_WINDOW_BYTES = 16 << 10;
 
@@ -189,7 +194,7 @@ public final class IngressMessages {
       case BIND_WRITER -> bodyBytes == 3 * Long.BYTES || bodyBytes == 4 * Long.BYTES;
       case POLLS -> bodyBytes > 0 && bodyBytes % Long.BYTES == 0;
       case REQUESTS -> bodyBytes > 0 && bodyBytes % REQUEST_BYTES == 0;
-      case RELEASE, END_RESERVATION, TICK_SIZE -> bodyBytes == 0;
+      case RELEASE, END_RESERVATION, TICK_SIZE, NETWORK_LANES -> bodyBytes == 0;
       case LIVE_FIRMS -> bodyBytes % Long.BYTES == 0 && bodyBytes <= FIRM_SET_WORDS * Long.BYTES;
       case RECORD -> bodyBytes > 0 && bodyBytes <= GatewayRecords.MAX_RECORD_BYTES;
       case TIMED_REQUEST -> bodyBytes == REQUEST_BYTES + Long.BYTES;

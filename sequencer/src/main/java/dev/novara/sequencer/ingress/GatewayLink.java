@@ -179,6 +179,12 @@ final class GatewayLink {
     }
   }
 
+  void sendNetworkLanes(long laneMask) {
+    if (!isFirstVersion) {
+      writer.beginMessage(IngressMessages.NETWORK_LANES, 0, laneMask, 0);
+    }
+  }
+
   void sendUnbound(int firm, long sessionId, UnbindCause cause, long challenge) {
     writer
         .beginMessage(IngressMessages.UNBOUND, firm, sessionId, 2 * Long.BYTES)

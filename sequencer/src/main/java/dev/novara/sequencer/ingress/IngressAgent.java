@@ -41,6 +41,7 @@ public final class IngressAgent implements Agent {
   private static final long MAX_WAIT_NANOS = 1_000_000;
 
   private final int shard;
+  private final long networkLaneMask;
   private final Network network;
   private final IngressTiming timing;
   private final IngressExchange exchange;
@@ -78,6 +79,7 @@ public final class IngressAgent implements Agent {
       Counters allCounters,
       EventLog eventLog) {
     this.shard = shard;
+    networkLaneMask = setup.shards().laneMask();
     this.exchange = exchange;
     this.controls = controls;
     this.clock = clock;
@@ -94,7 +96,8 @@ public final class IngressAgent implements Agent {
         index -> new GatewayLink(index, addresses.get(index), network, timing, networkNanos));
     binder =
         new SessionBinder(
-            firm -> setup.shards().findShard(firm) == shard,
+            setup.shards(),
+            shard,
             link -> hasTickSizeConflict(link, controls),
             controls,
             timing,
@@ -246,6 +249,7 @@ public final class IngressAgent implements Agent {
       GatewayLink link = findLink(connection);
       if (link != null) {
         link.onConnected(connection, clock.nanoTime());
+        link.sendNetworkLanes(networkLaneMask);
         eventLog.log("ingress %d is connected to gateway%d", shard, link.getGatewayIndex());
       }
     }

@@ -6,13 +6,13 @@ import dev.novara.book.VenueControls;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.ingress.IngressShards;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.UnbindCause;
 import dev.novara.sequencer.ingress.FirmSession.Reservation;
 import dev.novara.sequencer.ingress.FirmSession.State;
 import java.util.ArrayList;
 import java.util.Queue;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.ArrayListUtil;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,8 @@ final class SessionBinder {
     boolean resendEvents(FirmSession session, long step);
   }
 
-  private final IntPredicate isOwnFirm;
+  private final IngressShards shards;
+  private final int shard;
 
   /** Whether a link's tick size differs from the logged one, which another link still has. */
   private final Predicate<GatewayLink> hasTickSizeConflict;
@@ -48,14 +49,16 @@ final class SessionBinder {
 
   /** A restore can repeat an epoch, so {@code firstChallenge} should be random. */
   SessionBinder(
-      IntPredicate isOwnFirm,
+      IngressShards shards,
+      int shard,
       Predicate<GatewayLink> hasTickSizeConflict,
       VenueControls controls,
       IngressTiming timing,
       Queue<Fence> fences,
       IngressCounters counters,
       int firstChallenge) {
-    this.isOwnFirm = isOwnFirm;
+    this.shards = shards;
+    this.shard = shard;
     this.hasTickSizeConflict = hasTickSizeConflict;
     this.controls = controls;
     this.timing = timing;
@@ -234,8 +237,12 @@ final class SessionBinder {
 
   private @Nullable UnbindCause findRefusal(
       int firm, long clientId, long timeoutNanos, BindMode mode, long nowNanos) {
-    if (!isOwnFirm.test(firm)) {
-      return UnbindCause.NOT_A_NETWORK_FIRM;
+    int firmShard = shards.findShard(firm);
+    if (firmShard != shard) {
+      // A gateway learns of this sequencer's shards shortly after it leads.
+      return firmShard == IngressShards.NO_SHARD
+          ? UnbindCause.NOT_A_NETWORK_FIRM
+          : UnbindCause.NO_SEQUENCER;
     }
     if (!mode.keepsRegistration()
         && timeoutNanos != 0
