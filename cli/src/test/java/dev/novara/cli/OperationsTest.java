@@ -202,8 +202,12 @@ class OperationsTest {
     cluster.pause(new Member(Role.GUARD, 1));
 
     String metrics;
-    try (InputStream input = uri.toURL().openStream()) {
-      metrics = new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    try {
+      metrics =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .pollInSameThread()
+              .until(() -> readText(uri), text -> text.contains("novara_health"));
     } finally {
       cluster.resume(new Member(Role.GUARD, 1));
       exporter.kill();
@@ -232,6 +236,12 @@ class OperationsTest {
                 .results()
                 .map(match -> "\n" + match.group() + "{")
                 .toList());
+  }
+
+  private static String readText(URI uri) throws IOException {
+    try (InputStream input = uri.toURL().openStream()) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 
   private static Member getLeader() {

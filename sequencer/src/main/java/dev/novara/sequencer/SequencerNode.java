@@ -8,7 +8,6 @@ import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.process.DurationHistogram;
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.net.Network;
 import dev.novara.sequencer.control.VenueController;
@@ -132,7 +131,7 @@ public final class SequencerNode {
     if (ingress != null) {
       var exchange = new IngressExchange(ingress.shards(), records);
       queues.setIngress(exchange);
-      controller.setIngress(exchange, () -> proposer.getSyncedReplicaCount() >= Limits.QUORUM_SIZE);
+      controller.setIngress(exchange, proposer::hasSyncedQuorum);
       clientMonitor.setNetworkLanes(exchange.getLaneMask(), exchange::getReachedLaneMask);
       proposer.getOwnReport().setGatewayMaskSource(exchange::getGatewayMask);
       proposer.getReports().setNetworkLaneMask(exchange.getLaneMask());

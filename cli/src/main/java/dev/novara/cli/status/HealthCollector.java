@@ -43,7 +43,7 @@ final class HealthCollector implements MultiCollector {
       return MetricSnapshots.of();
     }
     var family = new MetricFamily("health");
-    family.addSample(Labels.EMPTY, current.getExitCode());
+    family.addSample(Labels.of(MetricFamily.PROCESS_LABEL, "metrics"), current.getExitCode());
     return MetricSnapshots.of(family.createSnapshot());
   }
 }

@@ -44,7 +44,7 @@ final class OwnReportUpdater {
           isEpochStartFinal ? SequencerState.ACTIVE : SequencerState.ELECTING,
           proposer.getEpoch(),
           appliedStep,
-          proposer.getVotingReplicaCount());
+          proposer.getSyncedReplicaCount());
       return;
     }
     boolean isLagging =
@@ -54,7 +54,7 @@ final class OwnReportUpdater {
         getStandbyState(isLagging, mayStartElection),
         proposer.getHighestEpoch(),
         appliedStep,
-        proposer.getVotingReplicaCount());
+        proposer.getSyncedReplicaCount());
     if (!hasCaughtUp
         && !isLagging
         && appliedStep >= Math.min(1, log.getFinalStep())

@@ -573,7 +573,8 @@ public final class Proposer implements QuorumBarrier {
     return replicator != null && replicator.isEpochStartFinal();
   }
 
-  private boolean hasSyncedQuorum() {
+  /** Returns whether three present replicas are synced, even if their votes are overdue. */
+  public boolean hasSyncedQuorum() {
     return monitor.getSyncedCount() >= Limits.QUORUM_SIZE;
   }
 
@@ -650,12 +651,8 @@ public final class Proposer implements QuorumBarrier {
     return candidacy.getHighestEpoch();
   }
 
-  public int getSyncedReplicaCount() {
-    return monitor.getSyncedCount();
-  }
-
   /** See {@link QuorumMonitor#getVotingCount}. */
-  public int getVotingReplicaCount() {
+  public int getSyncedReplicaCount() {
     return monitor.getVotingCount();
   }
 

@@ -4,7 +4,6 @@ import dev.novara.consensus.messages.PollReport;
 import dev.novara.consensus.messages.SequencerReports;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.proposer.ProposerEndpoint;
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.sequencer.LaneSeat;
 import dev.novara.sequencer.control.PollReporter;
@@ -43,7 +42,7 @@ public final class PollExchange {
     hasOtherLanes = hasOtherLanes || hasReportOfOtherLanes(nowNanos);
     if (hasOtherLanes) {
       // Any two quorums have a common replica, which relays the reports.
-      controller.setIsolated(proposer.getSyncedReplicaCount() < Limits.QUORUM_SIZE);
+      controller.setIsolated(!proposer.hasSyncedQuorum());
       reporter.poll(nowNanos);
     }
   }
