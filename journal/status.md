@@ -22,6 +22,17 @@ a cutoff far from its clock, and requests without steps. One lane that sends onl
 The result travels in the sequencer's report, which `status` reads from the replication port together with each replica's full disk. The feed's status
 message was not extended, because firms can read it.
 
+## Faults that only a gateway can see
+
+A gateway that runs can still serve nobody. It now judges itself (`GatewayFault`), and each result is both a counter and a bit on its links. The sequencers put those bits into their reports, so `status` on any host and the alerts read one judgement.
+
+| Option | Result |
+|---|---|
+| `status` asks each gateway | Rejected: it needs a new port or an operator's login, and a route from every host. |
+| A cycle counter for each thread | Rejected: only that host sees it, and `status` and the rules would each need their own timeout. |
+| **The key of `LiveFirms`, and five masks in the report** | Chosen. Release 0.6.0 ignores both. It covers 64 gateways. |
+| All alerts from the exporter's own `status` | Rejected as the only source: it needs `operator.key`, which a venue may keep off its servers. `novara_health` covers what the other rules miss. |
+
 ## Runbook trials
 
 Each procedure in `docs/operations.md` ran on one host, from the unpacked archive, with separately started processes

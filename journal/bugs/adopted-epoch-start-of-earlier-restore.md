@@ -8,6 +8,6 @@
 - **Fix:** `BlockLog.loadFinalBlockIndex` withholds the blocks of an incarnation without steps from readers, until a sequencer reports them as final. That also holds for a peer's snapshot.
   They are still never truncated, and elections see the same values as before.
   **Cost:** After a restart, such a replica announces its incarnation only with the sequencer's next final position.
-- **Unchanged:** The election adopts the block: the disk equals one of this restore whose two other copies were lost, and that one must keep it. The second restore then has the first one's incarnation id, which [affects `key confirm`](second-restore-inherits-key-confirm.md).
-- **Test:** `RestoreScenarioTest.epochStartOfAnEarlierRestoreIsNotFinalBeforeAQuorumHasIt` and `FeedReaderTest.restartedReplicaAnnouncesAnIncarnationWithoutStepsOnlyAfterItsSequencer`. Both failed before the fix, and the seed passes.
+- **Later:** The election still adopted the block, which [affected `key confirm`](second-restore-inherits-key-confirm.md). The [restore id](../restore-id.md) has ended that.
+- **Test:** `RestoreScenarioTest.epochStartOfAnEarlierRestoreIsNotFinalBeforeAQuorumHasIt` and `FeedReaderTest.restartedReplicaAnnouncesAnIncarnationWithoutStepsOnlyAfterItsSequencer`. Both failed before the fix, and the seed passes. The first has since become `epochStartOfAnEarlierRestoreNeverBecomesFinal`.
 - **Reproduction:** On real processes, with the writes of the other four logs blocked, `key confirm` confirmed the incarnation that only one disk had. It now waits for a quorum.

@@ -1,7 +1,7 @@
-# No alert fires while two replicas' disks hang (open)
+# No alert fires while two replicas' disks hang
 
 - **Found by:** an independent model tester.
 - **Symptom:** Prometheus counts five voters, although three are left.
-- **Cause, from reading:** `synced_replicas` counts a replica that is present and synced, whether or not it flushes.
-- **Option, not yet tried:** Count only replicas whose flushed step advances.
-- **Test:** `MonitoringFilesTest.twoHungDisksRaiseNoSpareReplica` is expected to fail.
+- **Cause:** `synced_replicas` counts a replica that is present and synced, whether or not it flushes.
+- **Fix:** The leader's count omits a replica whose vote is overdue by ten election timeouts. `status` and the rules both read that count.
+- **Test:** `ClusterObserverTest.leaderCountsNoReplicaWithAHungDisk`. It replaces an expected failure of the rules, whose input still had five voters.

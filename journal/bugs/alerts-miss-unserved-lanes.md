@@ -1,7 +1,8 @@
-# No alert fires while another host's lead blocks all lane clients (open)
+# No alert fires while another host's lead blocks all lane clients
 
 - **Found by:** an independent model tester.
 - **Symptom:** Every lane client gets BUSY, and only `status` says so.
-- **Cause, from reading:** The alert rules read the leader's counters, and the leader sees none of those requests.
-- **Option, not yet tried:** Export the verdict of `status`, and alert on that.
-- **Test:** `MonitoringFilesTest.unservedLaneClientsRaiseACriticalAlert` is expected to fail.
+- **Cause:** The alert rules read the leader's counters, and the leader sees none of those requests.
+- **Fix:** `NovaraUnservedLanes` reads the lanes of the other hosts. `NovaraUnavailable` also follows the result of `status`, which the exporter serves.
+- **Cost:** An exporter with `operator.key` connects to each replica twice in 5 s.
+- **Test:** `MonitoringFilesTest.eachFaultRaisesExactlyItsCriticalAlerts` has the case, which was an expected failure.

@@ -1,7 +1,11 @@
-# A damaged oldest snapshot blocks the backup (open)
+# A damaged oldest snapshot blocked the backup, and a damaged only one cost the vote
 
-- **Found by:** an independent model tester.
-- **Symptom:** `backup` fails on that replica, also after a restart.
-- **Cause, from reading:** A start verifies only the snapshots from the newest intact one on, and a reader that finds the damage only logs it.
-- **Option, not yet tried:** Fetch that snapshot from a peer again.
-- **Test:** `LogArchiveTest.startRepairsTheOldestSnapshotOfAPrunedLog` is expected to fail.
+- **Found by:** an independent model tester. The second case was found by reading.
+- **Symptom:** `backup` failed on that replica, also after a restart. Two replicas without any intact snapshot started as empty, so no election followed a power loss.
+- **Cause:** A start verified only the snapshots from the newest intact one on. A pruned log without a snapshot was discarded at once, although elections need only its blocks.
+- **Fix:** `SnapshotVerifier` reads the older snapshots after a start, one in 100 ms, and deletes a damaged one. A lost snapshot at the start of a pruned log counts as damage to final blocks:
+  the replica votes until the sequencer schedules its repair.
+- **Rejected:** Deleting that snapshot too would leave the log's first steps without results once the archive is moved. Verifying all snapshots before the vote would delay each start.
+- **Cost:** Each start reads every snapshot once. The repair fetches the whole log, as for a damaged first block.
+- **Test:** `LogArchiveTest.startRepairsTheOldestSnapshotOfAPrunedLog` and `GroupDamageTest.damageToTheOnlySnapshotOfAPrunedLogKeepsTheVote` were expected failures.
+  `ArchiveBackfillScenarioTest.twoReplicasWithDamagedSnapshotsOfAPrunedLogVoteAfterAPowerLoss` runs the repair.

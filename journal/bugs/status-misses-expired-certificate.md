@@ -1,7 +1,7 @@
-# Nothing reports an expired gateway certificate (open)
+# Nothing reports an expired gateway certificate
 
 - **Found by:** an independent model tester.
 - **Symptom:** No firm can connect, and the log, `status` and the alerts are silent.
-- **Cause, from reading:** The gateway never reads the certificate's validity period.
-- **Option, not yet tried:** Export the end of that period, and judge it in `status` and an alert.
-- **Test:** `ExpiredCertificateTest.expiredCertificateIsReported` is expected to fail.
+- **Cause:** The gateway never reads the certificate's validity period.
+- **Fix:** The gateway warns at its start, exports the end of the period, and [reports](../status.md#faults-that-only-a-gateway-can-see) the expiry. One alert warns 14 days before.
+- **Test:** `ExpiredCertificateTest.expiredCertificateIsReported` was an expected failure. `GatewayHealthTest` has the expiry in a running gateway.

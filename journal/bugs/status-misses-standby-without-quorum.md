@@ -1,7 +1,7 @@
-# `status` is healthy while the only standby cannot lead (open)
+# `status` is healthy while the only standby cannot lead
 
 - **Found by:** an independent model tester.
 - **Symptom:** The standby reaches too few replicas for an election, and `status` says `HEALTHY`.
-- **Cause, from reading:** `StatusEvaluator` reads neither a standby's readiness nor its count of synced replicas.
-- **Option, not yet tried:** Report a standby that is not ready as a problem.
-- **Test:** `StatusEvaluatorTest.standbyThatReachesNoQuorumIsAProblem` is expected to fail.
+- **Cause:** `StatusEvaluator` reads neither a standby's readiness nor its count of synced replicas.
+- **Fix:** A standby that reaches no quorum, or no gateway, is a problem unless the leader has the same fault. Its readiness is not read, because it is briefly false after each handover.
+- **Test:** `StatusEvaluatorTest.standbyThatReachesNoQuorumIsAProblem` was an expected failure.

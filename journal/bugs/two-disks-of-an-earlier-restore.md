@@ -14,13 +14,12 @@ have the first restore's steps, one was rolled back and two lag. That cluster mu
 |---|---|
 | A random id in each restored directory, which the first epoch lists | It tells the two cases apart, but changes the stored state and the election's messages. |
 | Adopt the steps in a new generation, which needs a new `key confirm` | It ends only the leak of the key. If that election is interrupted, its granters look like restored directories. |
-| **Wait, and name the disputed steps** | Chosen. It removes one condition from `IncarnationSelector`. |
+| **Wait, and name the disputed steps** | Chosen first. It removes one condition from `IncarnationSelector`. |
 
 **Cost.** One rollback now needs the operator, if it goes back to before the restore's first epoch while two other replicas have never received that epoch. A wiped disk in the same place does not.
 
-**What remains.** An election still [adopts the first epoch of a single disk that has no step](adopted-epoch-start-of-earlier-restore.md), and both restores then have the same id. If a second disk of the earlier restore returns afterwards,
-it passes for a member. Once a replica knows the new cluster's own epoch to be final, no election succeeds until that disk is emptied. Before that, its steps come back. That needs two interrupted elections, and old disks from two different times.
-Ending it needs the id of the first option, or an election that discards an epoch which may be final.
+**Second fix.** An election still [adopted the first epoch of a single disk that had no step](adopted-epoch-start-of-earlier-restore.md), and a later disk of that restore then passed for a member.
+The [restore id](../restore-id.md) of the first option ends that, and the wait, except for directories of release 0.6.0.
 
-**Tests.** `RestoreScenarioTest.twoDisksOfAnEarlierRestoreAreRefusedAfterAnInterruptedFirstElection` was an expected failure. `IncarnationTest` follows both remedies, which failed before the fix, and
-`diskOfAnEarlierRestoreIsRefusedAfterItsEpochStartWasAdopted` is expected to fail. The simulator no longer excludes a second disk of an earlier restore.
+**Tests.** `IncarnationTest.diskOfAnEarlierRestoreIsRefusedAfterItsEpochStartWasAdopted` was an expected failure. It, `epochStartOfAnEarlierRestoreOrForcedElectionIsNotAdopted` and
+`twoCopiesOfTheFirstStepsAfterARestoreAreAdoptedBesideAnUnusedDirectory` fail if the ids are not compared. `RestoreScenarioTest.twoDisksOfAnEarlierRestoreAreRefusedAfterAnInterruptedFirstElection` shows the first fix.

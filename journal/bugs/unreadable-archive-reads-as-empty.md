@@ -13,6 +13,6 @@
 | Compare device numbers | Rejected: a bind mount has the number of its source. |
 | A marker in the archive and one in the directory, once link(2) has failed | Chosen. A link fails across any two mounts. |
 
-- **Limits:** An archive of an earlier release gets its markers at the next prune. Until then, `inspect` only names the missing steps in a note. A replica that is down still counts as lacking the steps after 10 s.
+- **Limits:** An archive of an earlier release gets its markers at the next start at which it is mounted (`externalArchiveOfAnEarlierReleaseIsMarkedWithoutAPrune`). A replica that is down still counts as lacking the steps after 10 s.
 - **Tests:** `FileSystemDiskTest.danglingArchiveLinkIsAnError` and `emptyMountPointIsAnErrorForReadersAndWriters`, `LogArchiveTest.unreadableSegmentIsAnErrorAndNoGap` and `FeedSubscriptionTest.unreadableArchiveIsAnOutageAndNoLoss` failed before the fix.
   `GatewayRestartTest.searchForMarkersWaitsForAnUnavailableArchive` runs the gateway's case on real processes.
