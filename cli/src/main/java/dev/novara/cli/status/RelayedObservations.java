@@ -89,6 +89,7 @@ final class RelayedObservations {
     Map<String, Long> counters = new LinkedHashMap<>(process.counters());
     ProcessState state = process.state();
     int index = process.member().index();
+    Report leader = view.findLeaderReport();
     if (process.member().role() == Role.REPLICA && view.faults().containsKey(index)) {
       counters.put(
           switch (Objects.requireNonNull(view.faults().get(index))) {
@@ -113,8 +114,7 @@ final class RelayedObservations {
             };
         addCounters(report, counters);
       }
-    } else if (process.member().role() == Role.GATEWAY
-        && view.findLeaderReport() instanceof Report leader) {
+    } else if (process.member().role() == Role.GATEWAY && leader != null) {
       for (GatewayFault fault : GatewayFault.values()) {
         // The counters of this host's gateway are more recent.
         if (leader.hasGatewayFault(index, fault)) {

@@ -139,7 +139,7 @@ public final class SequencerReport {
     this.stall = stall;
   }
 
-  /** {@code source} returns {@link #getGatewayMask} for the ordinal of a fault. */
+  /** {@code source} returns {@link #getGatewayMask} for the index of a fault. */
   public void setGatewayMaskSource(IntToLongFunction source) {
     gatewayMaskSource = source;
   }
@@ -149,7 +149,7 @@ public final class SequencerReport {
    * has sent or relayed.
    */
   public long getGatewayMask(GatewayFault fault) {
-    return gatewayMaskSource.applyAsLong(fault.ordinal());
+    return gatewayMaskSource.applyAsLong(fault.getIndex());
   }
 
   /** Among the sequencers of one lane directory, that with the highest {@code priority} leads. */

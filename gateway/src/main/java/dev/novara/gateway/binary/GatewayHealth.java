@@ -33,9 +33,11 @@ final class GatewayHealth {
   long readFaultBits() {
     certificateExpired.setRelease(clock.time() > expiryMillis ? 1 : 0);
     long startBits = ready.get() == 0 ? GatewayFault.BEHIND.getBit() : 0;
-    return startBits
-        | GatewayFault.collectBits(
-            fault ->
-                faultCounters.get(fault) instanceof AtomicCounter counter && counter.get() != 0);
+    return startBits | GatewayFault.collectBits(this::hasFault);
+  }
+
+  private boolean hasFault(GatewayFault fault) {
+    AtomicCounter counter = faultCounters.get(fault);
+    return counter != null && counter.get() != 0;
   }
 }

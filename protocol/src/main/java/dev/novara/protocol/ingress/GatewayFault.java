@@ -4,23 +4,25 @@ import java.util.function.Predicate;
 
 /**
  * Why a gateway cannot serve its firms. The gateway judges itself, and publishes each result as a
- * counter and on its links. The ordinal is the fault's bit in those messages.
+ * counter and on its links. A fault's index is its bit in those messages.
  */
 public enum GatewayFault {
   /** Only a sequencer reports this one: some shard has no link to the gateway. */
-  NO_LINK("gateway_without_link"),
-  BLOCKED("fix_blocked_threads"),
-  NO_FEED("fix_lanes_without_feed"),
-  BEHIND("fix_lanes_behind"),
-  CERTIFICATE_EXPIRED("certificate_expired");
+  NO_LINK(0, "gateway_without_link"),
+  BLOCKED(1, "fix_blocked_threads"),
+  NO_FEED(2, "fix_lanes_without_feed"),
+  BEHIND(3, "fix_lanes_behind"),
+  CERTIFICATE_EXPIRED(4, "certificate_expired");
 
   private static final GatewayFault[] VALUES = values();
 
   public static final int COUNT = VALUES.length;
 
+  private final int index;
   private final String counterName;
 
-  GatewayFault(String counterName) {
+  GatewayFault(int index, String counterName) {
+    this.index = index;
     this.counterName = counterName;
   }
 
@@ -29,8 +31,12 @@ public enum GatewayFault {
     return counterName;
   }
 
+  public int getIndex() {
+    return index;
+  }
+
   public long getBit() {
-    return 1L << ordinal();
+    return 1L << index;
   }
 
   public static long collectBits(Predicate<GatewayFault> isPresent) {

@@ -102,7 +102,7 @@ public final class IngressExchange {
 
   /**
    * Returns one bit for each of the first 64 gateways that has the {@link GatewayFault} with the
-   * ordinal {@code faultIndex} on any shard.
+   * index {@code faultIndex} on any shard.
    */
   public long getGatewayMask(int faultIndex) {
     long mask = 0;
