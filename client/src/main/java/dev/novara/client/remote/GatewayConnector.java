@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
-import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -47,10 +46,15 @@ public final class GatewayConnector {
 
   private final RemoteConfig config;
   private final SSLContext tlsContext;
+  private final List<UncachedResolver> resolvers;
   private int queryGatewayIndex;
 
   public GatewayConnector(RemoteConfig config) {
     this.config = config;
+    resolvers =
+        config.gateways().stream()
+            .map(address -> new UncachedResolver(address.getHostString()))
+            .toList();
     tlsContext = createContext(config.certificateFile());
   }
 
@@ -121,7 +125,7 @@ public final class GatewayConnector {
         .start(
             () -> {
               try {
-                runExchange(config.gateways().get(gatewayIndex), exchange, result);
+                runExchange(gatewayIndex, exchange, result);
               } catch (ClosedChannelException _) {
                 result.completeExceptionally(
                     new SocketTimeoutException("no answer within " + TIMEOUT_SECONDS + " s"));
@@ -132,9 +136,9 @@ public final class GatewayConnector {
     return result;
   }
 
-  private <T> void runExchange(
-      InetSocketAddress address, Exchange<T> exchange, CompletableFuture<T> result)
+  private <T> void runExchange(int gatewayIndex, Exchange<T> exchange, CompletableFuture<T> result)
       throws IOException {
+    InetSocketAddress address = config.gateways().get(gatewayIndex);
     SocketChannel socket = SocketChannel.open();
     var success = new CompletableFuture<Boolean>();
     var unused =
@@ -143,11 +147,8 @@ public final class GatewayConnector {
             .thenAccept(isSuccess -> CloseHelper.quietClose(isSuccess ? null : socket));
     try {
       // A name can have another address by now.
-      var latestAddress = new InetSocketAddress(address.getHostString(), address.getPort());
-      if (latestAddress.isUnresolved()) {
-        throw new UnknownHostException("cannot resolve host " + address.getHostString());
-      }
-      socket.connect(latestAddress);
+      socket.connect(
+          new InetSocketAddress(resolvers.get(gatewayIndex).resolveHost(), address.getPort()));
       T value =
           exchange.run(
               socket, logOn(TlsStream.runHandshake(socket, createEngine(tlsContext, address))));

@@ -5,47 +5,97 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.client.RemoteConfig;
 import dev.novara.client.remote.GatewayConnector;
 import dev.novara.gateway.transport.TlsFiles;
-import dev.novara.protocol.ExpectedToFail;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.UnknownHostException;
+import java.net.spi.InetAddressResolver;
+import java.net.spi.InetAddressResolverProvider;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class MovedGatewayNameTest {
   @Test
-  @ExpectedToFail(
-      value = "InetAddress caches an answer for 30 s",
-      failure = "but was: .*connected to 127.0.0.1 connected to 127.0.0.1")
   void nextConnectionUsesTheNewAddressOfAName(@TempDir Path directory) throws Exception {
+    Path services = Files.createDirectories(directory.resolve("META-INF/services"));
+    Files.writeString(
+        services.resolve(InetAddressResolverProvider.class.getName()), NameService.class.getName());
+
+    assertThat(runClient(directory, "-Dhosts=" + directory.resolve("hosts")))
+        .isEqualTo("connected to 127.0.0.1 connected to 127.0.0.2");
+  }
+
+  @Test
+  void aCaseSensitiveResolverStillFindsTheName(@TempDir Path directory) throws Exception {
+    assertThat(runClient(directory, "-Djdk.net.hosts.file=" + directory.resolve("hosts")))
+        .matches("connected to 127.0.0.1 connected to 127.0.0.[12]");
+  }
+
+  private static String runClient(Path directory, String option) throws Exception {
     TlsFiles.loadContext(directory, "gateway.example");
     Process client =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Djdk.net.hosts.file=" + directory.resolve("hosts"),
+                option,
                 "-cp",
-                System.getProperty("java.class.path"),
+                System.getProperty("java.class.path") + ":" + directory,
                 Client.class.getName(),
                 directory.toString())
             .redirectErrorStream(true)
             .start();
 
-    assertThat(
-            client
-                .inputReader()
-                .lines()
-                .filter(line -> line.startsWith("connected to "))
-                .collect(Collectors.joining(" ")))
-        .isEqualTo("connected to 127.0.0.1 connected to 127.0.0.2");
+    String output =
+        client
+            .inputReader()
+            .lines()
+            .filter(line -> line.startsWith("connected to "))
+            .collect(Collectors.joining(" "));
     assertThat(client.waitFor()).isZero();
+    return output;
   }
 
-  /** It has a JVM of its own, because the hosts file is a system property. */
+  /** Reads one line of a hosts file, and ignores case, as DNS and {@code /etc/hosts} do. */
+  public static final class NameService extends InetAddressResolverProvider
+      implements InetAddressResolver {
+    @Override
+    public InetAddressResolver get(Configuration configuration) {
+      return this;
+    }
+
+    @Override
+    public String name() {
+      return "test";
+    }
+
+    @Override
+    public Stream<InetAddress> lookupByName(String host, LookupPolicy policy)
+        throws UnknownHostException {
+      try {
+        String[] fields =
+            Files.readString(Path.of(System.getProperty("hosts"))).strip().split(" ", 2);
+        if (fields[1].equalsIgnoreCase(host)) {
+          return Stream.of(InetAddress.ofLiteral(fields[0]));
+        }
+      } catch (IOException _) {
+        // The JVM can look up the local host before the file exists.
+      }
+      throw new UnknownHostException(host);
+    }
+
+    @Override
+    public String lookupByAddress(byte[] address) throws UnknownHostException {
+      throw new UnknownHostException();
+    }
+  }
+
+  /** It has a JVM of its own, because a JVM chooses its resolver once. */
   static final class Client {
     private Client() {}
 
