@@ -1,7 +1,9 @@
-# An overload makes remote clients leave healthy gateways (open)
+# An overload made remote clients leave healthy gateways
 
 - **Found by:** an independent model tester.
-- **Symptom:** With two loaded gateways, clients keep changing between them, and responses take 4 s.
-- **Cause, from reading:** A client leaves after 20 ms of silence. Each bind costs a fence and a replay, which lengthens the silence. Since the client adds its measured round trip to that limit, a gateway that is constantly slow no longer causes this in the simulation; a sudden slowdown still does.
-- **Option, not yet tried:** Raise the limit after each change of gateway.
-- **Test:** `BinaryOverloadTest.aClientKeepsItsSessionWhileBothGatewaysAreEquallySlow` is expected to fail.
+- **Symptom:** With two loaded gateways, clients changed between them 900 times a second, and responses took 4 s.
+- **Cause:** A client left after 20 ms of silence, which one pass over a loaded shard's sockets exceeds. Each bind cost a fence and a replay, which lengthened the silence.
+- **Fix:** During a silence, the client probes the other gateways, and leaves only for one whose delay is under half of that silence. Each change doubles the wait before the next.
+- **Wrong guess:** That the client knows its round trip. After one bind it has one sample, of which it trusts a finality bound, so at 200 ms it left a paused gateway after 531 ms. The other gateway's fastest answer now counts as a round trip too.
+- **Cost:** One heartbeat to each other gateway for each long silence. After a change, the next pause within 2 s is noticed 20 ms later.
+- **Test:** `BinaryOverloadTest.aClientKeepsItsSessionWhileBothGatewaysBecomeSlower` and `DistantClientTest`.

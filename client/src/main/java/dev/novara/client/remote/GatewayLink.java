@@ -45,6 +45,12 @@ final class GatewayLink {
   private boolean isProbePending;
   private long probeNanos;
 
+  /** When the last answered probe was sent, and how long its answer took. */
+  private long answeredProbeNanos;
+
+  private long probeDelayNanos = Long.MAX_VALUE;
+  private long minProbeDelayNanos = Long.MAX_VALUE;
+
   /** Whether the first Bind of an attempt has had neither its challenge nor another answer. */
   private boolean isBindPending;
 
@@ -124,6 +130,28 @@ final class GatewayLink {
     isBindPending = false;
   }
 
+  boolean hasAnsweredProbeSince(long startNanos) {
+    return isAvailable()
+        && probeDelayNanos != Long.MAX_VALUE
+        && answeredProbeNanos - startNanos >= 0;
+  }
+
+  long getMinProbeDelayNanos() {
+    return minProbeDelayNanos;
+  }
+
+  long getProbeDelayNanos() {
+    return probeDelayNanos;
+  }
+
+  /** As {@link #pollStandby}, with a heartbeat unless one since {@code startNanos} was answered. */
+  void pollProbe(long startNanos, long nowNanos) {
+    if (connection != null && !isProbePending && !hasAnsweredProbeSince(startNanos)) {
+      sendHeartbeat(connection, nowNanos);
+    }
+    pollStandby(nowNanos);
+  }
+
   /** Connects, and serves a connection that has no bind. */
   void pollStandby(long nowNanos) {
     GatewayConnection current = connection;
@@ -178,6 +206,11 @@ final class GatewayLink {
       return false;
     }
     lastReceiveNanos = nowNanos;
+    if (isProbePending) {
+      answeredProbeNanos = probeNanos;
+      probeDelayNanos = nowNanos - probeNanos;
+      minProbeDelayNanos = Math.min(minProbeDelayNanos, probeDelayNanos);
+    }
     isProbePending = false;
     return true;
   }

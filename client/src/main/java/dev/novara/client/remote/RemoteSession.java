@@ -40,18 +40,13 @@ public final class RemoteSession {
 
   private static final long STANDBY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /**
-   * A gateway that answers no heartbeat for a round trip and this many finality bounds is
-   * abandoned.
-   */
-  private static final int SILENCE_BOUND_COUNT = 2;
-
   private final int firm;
   private final long disconnectTimeoutNanos;
   private final long heartbeatIntervalNanos;
   private final long clientId = new SecureRandom().nextLong();
   private final GatewayLink[] links;
   private final RemoteDispatcher dispatcher;
+  private final GatewayChangePolicy changePolicy = new GatewayChangePolicy();
   private final BindEncoder bind = new BindEncoder();
   private final RequestEncoder request = new RequestEncoder();
   private final ResponseDecoder response = new ResponseDecoder();
@@ -124,7 +119,7 @@ public final class RemoteSession {
     if (isBound) {
       return ConnectionState.CONNECTED;
     }
-    return hasOtherLink(null) ? ConnectionState.RECOVERING : ConnectionState.DISCONNECTED;
+    return hasAvailableLink() ? ConnectionState.RECOVERING : ConnectionState.DISCONNECTED;
   }
 
   /** Returns the last failure of each gateway that has had one. */
@@ -142,7 +137,7 @@ public final class RemoteSession {
    */
   public boolean pollFirstLogon(long nowNanos) {
     pollStandbys(nowNanos);
-    if (hasOtherLink(null)) {
+    if (hasAvailableLink()) {
       return true;
     }
     if (Arrays.stream(links).noneMatch(link -> link.getLastFailure().isEmpty())) {
@@ -299,11 +294,8 @@ public final class RemoteSession {
   private void checkGateway(GatewayConnection current, GatewayLink link, long nowNanos)
       throws IOException {
     link.checkSilence(nowNanos);
-    if (link.getSilenceNanos(nowNanos) - link.getRoundTripNanos()
-            > SILENCE_BOUND_COUNT * finalityBoundNanos
-        && hasOtherLink(link)) {
-      link.startUnbind(current, "no answer to a heartbeat");
-      endBind(true, nowNanos);
+    if (changePolicy.isSuspect(link, finalityBoundNanos, nowNanos)) {
+      changeToFasterGateway(current, link, nowNanos);
     } else if (!link.isProbePending()
         && (!isBound || dispatcher.hasOpenResults())
         && nowNanos - waitStartNanos > finalityBoundNanos
@@ -312,9 +304,27 @@ public final class RemoteSession {
     }
   }
 
-  private boolean hasOtherLink(@Nullable GatewayLink excludedLink) {
+  private void changeToFasterGateway(GatewayConnection current, GatewayLink link, long nowNanos) {
+    for (int offset = 1; offset < links.length; offset++) {
+      int index = (linkIndex + offset) % links.length;
+      GatewayLink other = links[index];
+      if (!other.isAvailable()) {
+        continue;
+      }
+      other.pollProbe(GatewayChangePolicy.getEarliestProbeNanos(link, nowNanos), nowNanos);
+      if (changePolicy.isChangeDue(link, other, finalityBoundNanos, nowNanos)) {
+        changePolicy.recordChange(nowNanos);
+        link.startUnbind(current, "no answer to a heartbeat");
+        endBind(false, nowNanos);
+        linkIndex = index;
+        return;
+      }
+    }
+  }
+
+  private boolean hasAvailableLink() {
     for (GatewayLink link : links) {
-      if (link.isAvailable() && !link.equals(excludedLink)) {
+      if (link.isAvailable()) {
         return true;
       }
     }

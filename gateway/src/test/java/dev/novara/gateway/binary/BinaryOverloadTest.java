@@ -25,9 +25,6 @@ final class BinaryOverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a client takes a duty cycle that exceeds its last round trips for a pause",
-      failure = "ticks without a session under a growing overload")
   void aClientKeepsItsSessionWhileBothGatewaysBecomeSlower() {
     subject.runUntilSettled();
     assertThat(countUnboundTicks(5)).isZero();
