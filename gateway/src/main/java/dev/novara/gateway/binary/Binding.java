@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One Bind of a connection, until its Unbound: the fence, the replay, and then live output. */
 final class Binding implements IngressSession.Listener {
-  /** A client with more unread output, or held events, is unbound and reads them as a replay. */
+  /**
+   * A client with more unread output is unbound, and reads it as a replay. More held events are
+   * dropped, and extend the running replay.
+   */
   static final int MAX_LIVE_BYTES = 1 << 20;
 
   /** A replay pauses while this much output is unread. */
@@ -40,7 +43,10 @@ final class Binding implements IngressSession.Listener {
   private EpochHistory sentHistory = EpochHistory.EMPTY;
 
   private long token;
+
+  /** The events through this step are part of the replay. */
   private long fenceStep;
+
   private long reportedStep;
 
   Binding(BinarySession owner, Venue venue, BindDecoder message, long sequencerDeadlineNanos) {
@@ -110,9 +116,7 @@ final class Binding implements IngressSession.Listener {
   public void onBound(long newToken, long newFenceStep) {
     token = newToken;
     fenceStep = newFenceStep;
-    reportedStep = fenceStep;
-    replay = new Replay(owner.firm, resumeStep, IngressMessages.getEpoch(token), fenceStep);
-    venue.startReplay(replay);
+    startReplay(resumeStep);
     owner.schedulePoll();
   }
 
@@ -142,14 +146,20 @@ final class Binding implements IngressSession.Listener {
   public void onResponses(DirectBuffer buffer, int offset, int count) {
     output.appendResponses(buffer, offset, count);
     owner.recordResponses(count);
-    checkLiveBytes(output);
+    checkLiveBytes();
   }
 
   @Override
   public void onEvents(DirectBuffer buffer, int offset, int count) {
     SessionOutput target = heldOutput == null ? output : heldOutput;
-    target.appendEvents(buffer, offset, count);
-    checkLiveBytes(target);
+    long lastStep = target.appendEventsAfter(fenceStep, buffer, offset, count);
+    if (replay != null && target.writer.getByteCount() > MAX_LIVE_BYTES) {
+      // A new bind would make the replica start at its snapshot again, and overflow likewise.
+      fenceStep = lastStep;
+      heldOutput = new SessionOutput();
+      replay.requestExtension(fenceStep);
+    }
+    checkLiveBytes();
   }
 
   @Override
@@ -157,8 +167,13 @@ final class Binding implements IngressSession.Listener {
     owner.scheduleNotice();
   }
 
-  private void checkLiveBytes(SessionOutput target) {
-    if (target.writer.getByteCount() > MAX_LIVE_BYTES) {
+  private void startReplay(long firstStep) {
+    replay = new Replay(owner.firm, firstStep, IngressMessages.getEpoch(token), fenceStep);
+    venue.startReplay(replay);
+  }
+
+  private void checkLiveBytes() {
+    if (isBound() && output.writer.getByteCount() > MAX_LIVE_BYTES) {
       owner.unbind(UnboundCause.EVENTS_LOST, 0);
     }
     owner.schedulePoll();
@@ -180,15 +195,24 @@ final class Binding implements IngressSession.Listener {
     switch (next.status()) {
       case RUNNING -> {}
       case COMPLETE -> {
-        output.appendBound(IngressMessages.getEpoch(token), fenceStep);
-        if (heldOutput != null) {
-          output.writer.appendAll(heldOutput.writer);
+        if (next.fenceStep() < fenceStep) {
+          startReplay(next.fenceStep() + 1);
+        } else {
+          completeBind();
         }
-        heldOutput = null;
-        replay = null;
       }
       case STALLED -> owner.unbind(UnboundCause.NO_REPLICA, 0);
       case FAILED -> owner.logOut(true, next.failure());
     }
+  }
+
+  private void completeBind() {
+    reportedStep = fenceStep;
+    output.appendBound(IngressMessages.getEpoch(token), fenceStep);
+    if (heldOutput != null) {
+      output.writer.appendAll(heldOutput.writer);
+    }
+    heldOutput = null;
+    replay = null;
   }
 }

@@ -47,16 +47,23 @@ final class SessionOutput {
     }
   }
 
-  void appendEvents(DirectBuffer buffer, int offset, int count) {
+  /** Appends the events after {@code skippedStep}, and returns the last step that it has passed. */
+  long appendEventsAfter(long skippedStep, DirectBuffer buffer, int offset, int count) {
+    long lastStep = skippedStep;
     for (int index = 0; index < count; index++) {
       int position = offset + index * IngressMessages.EVENT_BYTES;
-      Replay.encodeEvent(
-          writer.append(event),
-          getWord(buffer, position, EventWords.HEADER),
-          getWord(buffer, position, EventWords.STEP),
-          getWord(buffer, position, EventWords.ORDER_ID),
-          getWord(buffer, position, EventWords.PRICE_QUANTITY));
+      long step = getWord(buffer, position, EventWords.STEP);
+      if (step > skippedStep) {
+        lastStep = step;
+        Replay.encodeEvent(
+            writer.append(event),
+            getWord(buffer, position, EventWords.HEADER),
+            step,
+            getWord(buffer, position, EventWords.ORDER_ID),
+            getWord(buffer, position, EventWords.PRICE_QUANTITY));
+      }
     }
+    return lastStep;
   }
 
   void appendFinality(long step) {

@@ -92,6 +92,7 @@ public final class LogFollower implements Agent {
       replays.add(replay);
     }
     replays.removeIf(Replay::isEnded);
+    replays.forEach(Replay::applyExtension);
     if (hasClients.getAsBoolean()) {
       lastClientNanos = nowNanos;
       feed = feed == null ? openFeed() : feed;

@@ -35,13 +35,22 @@ public final class Replay {
     FAILED
   }
 
-  /** {@code history} names the epoch of each step of {@code messages}. */
+  /**
+   * {@code history} names the epoch of each step of {@code messages}. If the status is COMPLETE,
+   * the replay has ended at {@code fenceStep}.
+   */
   public record Chunk(
-      EpochHistory history, MessageWriter messages, Status status, String failure) {}
+      EpochHistory history,
+      MessageWriter messages,
+      Status status,
+      long fenceStep,
+      String failure) {}
 
   final int firm;
   final int fenceEpoch;
-  final long fenceStep;
+
+  /** The last step of the replay. Only the follower's thread uses it. */
+  long fenceStep;
 
   /** The step of the next record, or 0 to report the earlier steps as a gap. */
   long nextStep;
@@ -60,6 +69,10 @@ public final class Replay {
   private MessageWriter messages = new MessageWriter();
   private long reportedStep;
   private volatile boolean isEnded;
+  private volatile long requestedFenceStep;
+
+  /** Whether a record after the fence has been skipped, so that the fence cannot move. */
+  private boolean hasPassedFence;
 
   /** A {@code resumeStep} of 0 starts after the fence. */
   public Replay(int firm, long resumeStep, int fenceEpoch, long fenceStep) {
@@ -92,6 +105,18 @@ public final class Replay {
     return chunk;
   }
 
+  /** Asks to continue through {@code step} of the fence's epoch. The replay may end before. */
+  public void requestExtension(long step) {
+    requestedFenceStep = step;
+  }
+
+  /** Call it before records are added. */
+  void applyExtension() {
+    if (nextStep > 0 && nextStep <= fenceStep && !hasPassedFence) {
+      fenceStep = Math.max(fenceStep, requestedFenceStep);
+    }
+  }
+
   public void cancel() {
     isEnded = true;
   }
@@ -121,6 +146,7 @@ public final class Replay {
    */
   void addRecord(FeedRecord record) {
     long step = record.getStep();
+    hasPassedFence |= step > fenceStep;
     if (step > fenceStep
         || step < nextStep
         || (step == nextStep && record.getRecordIndex() < nextRecordIndex)) {
@@ -178,7 +204,7 @@ public final class Replay {
 
   private void publishChunk(EpochHistory history, Status status, String failure) {
     queuedBytes.addAndGet(messages.getByteCount());
-    chunks.add(new Chunk(history, messages, status, failure));
+    chunks.add(new Chunk(history, messages, status, fenceStep, failure));
     messages = new MessageWriter();
   }
 

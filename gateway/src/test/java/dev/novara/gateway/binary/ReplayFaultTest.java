@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.ConnectionState;
 import dev.novara.gateway.log.Replay;
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.feed.FeedError;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.net.ForwardingNetwork;
@@ -74,9 +73,6 @@ final class ReplayFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the held events overflow during the replay, and the next bind starts a new pass",
-      failure = "EVENTS_LOST.*expected: CONNECTED but was: RECOVERING")
   void makerThatIsBeingFilledFinishesItsBind() {
     appendFinalOrders(1);
     gateway.networkWrapper =
@@ -94,6 +90,7 @@ final class ReplayFaultTest {
     assertThat(subject.client.getConnectionState())
         .as(subject.client.getLastFailure())
         .isEqualTo(ConnectionState.CONNECTED);
+    subject.checkHistory();
   }
 
   private void appendFinalOrders(int count) {
