@@ -1,7 +1,8 @@
-# Slow readers of old steps starve a recent subscription (open)
+# Slow readers of old steps starved a recent subscription
 
 - **Found by:** an independent model tester.
-- **Symptom:** A subscription just outside the live ring gets no steps while others read old ones slowly.
-- **Cause, from reading:** `ReplayScheduler` treats any replay within 200M steps as near, although a snapshot lies in between. The subscriber outruns the slow reader, loses the replay, and joins it again.
-- **Option, not yet tried:** Choose the nearer of a running replay and a snapshot.
-- **Test:** `ReplaySharingTest.subscriptionAfterASnapshotDoesNotJoinAReplayOfEarlierSteps` is expected to fail.
+- **Symptom:** A subscription just outside the live ring got no steps while others read old ones slowly.
+- **Cause:** `ReplayScheduler` treated any replay within 200M steps as near, although a snapshot lay in between. The subscriber outran the slow reader, which preempted the replay, and the subscriber joined the reader again.
+- **Fix:** A subscription joins no replay that the newest snapshot would save. One whose shared replay was preempted before its step starts its own, which keeps its slot until it delivers. That covers older snapshots, and long distances without one.
+- **Cost:** Such a subscriber waits for a slot, which takes one turn.
+- **Test:** `ReplaySharingTest`.

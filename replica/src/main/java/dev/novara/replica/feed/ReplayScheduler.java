@@ -95,13 +95,13 @@ final class ReplayScheduler {
         continue;
       }
       if (replay.isDelivering) {
-        if (isNear(replay.ring.getCompleteStep(), step)
+        if (isNear(replay.ring.getCompleteStep(), subscription)
             && !isBehindArchiveRead(replay.ring.getCompleteStep() + 1, step)
             && subscription.tryAttach(replay.ring, Integer.MAX_VALUE, replay)) {
           return replay;
         }
       } else if (step >= replay.firstStep
-          && isNear(replay.firstStep, step)
+          && isNear(replay.firstStep, subscription)
           && !isBehindArchiveRead(replay.firstStep, step)) {
         subscription.awaitReplay(replay);
         return replay;
@@ -151,11 +151,11 @@ final class ReplayScheduler {
     Replay preempted = replayer.getReplay();
     for (Subscription other : subscriptions) {
       if (other.isWaiting()
-          && isNear(other.getNextStep(), waiter.getNextStep())
+          && isNear(other.getNextStep(), waiter)
           && !isBehindArchiveRead(other.getNextStep(), waiter.getNextStep())) {
         firstStep = Math.min(firstStep, other.getNextStep());
       } else if (preempted != null && other.getReplay() == preempted) {
-        other.detach(nowNanos);
+        other.preempt(preempted.isDelivering ? preempted.ring.getCompleteStep() : 0, nowNanos);
       }
     }
     Replay replay = replayer.startReplay(firstStep, nowNanos);
@@ -168,9 +168,19 @@ final class ReplayScheduler {
     replayCount.incrementRelease();
   }
 
-  /** Returns whether waiting for a replay to reach {@code step} is no slower than a new replay. */
-  private boolean isNear(long replayStep, long step) {
-    return step - replayStep <= settings.snapshotIntervalSteps();
+  /**
+   * Returns whether {@code subscription} should wait for a replay at {@code replayStep}. A replay
+   * of its own can start at a later snapshot, and keeps its slot until it has reached the step.
+   */
+  private boolean isNear(long replayStep, Subscription subscription) {
+    long step = subscription.getNextStep();
+    long snapshotStep = applier.getSnapshotPosition().lastStep();
+    long savedSteps = snapshotStep < step ? snapshotStep - replayStep : 0;
+    return savedSteps <= settings.replayRingCapacity()
+        && step - replayStep
+            <= (subscription.isStarved()
+                ? settings.replayRingCapacity()
+                : settings.snapshotIntervalSteps());
   }
 
   /** Returns whether {@code step} is in the log, but a replay must read the archive to reach it. */

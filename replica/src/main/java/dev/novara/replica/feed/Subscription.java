@@ -48,6 +48,10 @@ final class Subscription {
   private boolean hasBacklog;
   private long position;
   private long detachedNanos;
+
+  /** The next step when a replay was preempted before it had reached that step, or 0. */
+  private long starvedStep;
+
   private @Nullable FeedError error;
   private int sentEpochCount;
 
@@ -182,6 +186,17 @@ final class Subscription {
 
   void awaitReplay(@Nullable Replay startingReplay) {
     replay = startingReplay;
+  }
+
+  /** Detaches from a replay that loses its slot at {@code replayedStep}. */
+  void preempt(long replayedStep, long nowNanos) {
+    starvedStep = replayedStep < nextStep - 1 ? nextStep : 0;
+    detach(nowNanos);
+  }
+
+  /** Returns whether it has waited in vain for a shared replay to reach its step. */
+  boolean isStarved() {
+    return starvedStep == nextStep;
   }
 
   void detach(long nowNanos) {
