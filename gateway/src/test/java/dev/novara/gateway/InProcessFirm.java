@@ -15,6 +15,7 @@ import dev.novara.gateway.orders.CommandParser;
 import dev.novara.gateway.orders.FinalStep;
 import dev.novara.gateway.orders.Instrument;
 import dev.novara.gateway.orders.LaneRequest;
+import dev.novara.gateway.orders.OpenOrderIndex;
 import dev.novara.gateway.orders.RequestOrigin;
 import dev.novara.gateway.owner.Firm;
 import dev.novara.gateway.store.Commit;
@@ -89,7 +90,11 @@ public final class InProcessFirm implements Firm.Venue, AutoCloseable {
     }
     store = new Store(lane.getFirm(NUMBER));
     try {
-      firm = new Firm(store, NUMBER, instrument, () -> nowNanos, utcClock, this);
+      var openOrders = new OpenOrderIndex();
+      while (!openOrders.loadNextPage(lane.getFirm(NUMBER))) {
+        // An owner loads one page in each duty cycle.
+      }
+      firm = new Firm(store, openOrders, NUMBER, instrument, () -> nowNanos, utcClock, this);
       String conflict = firm.tickSizes.findConflict(!firm.orders.getOpenOrders().isEmpty());
       if (conflict != null) {
         throw new IllegalStateException(conflict);

@@ -3,7 +3,6 @@ package dev.novara.gateway;
 import static dev.novara.gateway.FixMessages.createReceivedMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.ResultCode;
 import org.junit.jupiter.api.Test;
 
@@ -13,9 +12,6 @@ final class SessionIsolationTest extends InProcessFirmFixture {
   private static final int REQUEST_COUNT = 64;
 
   @Test
-  @ExpectedToFail(
-      value = "a firm's share counts messages, and each mass status scans all of its orders",
-      failure = "orders scanned in one duty cycle")
   void oneDutyCycleScansABoundedCountOfOrders() throws Exception {
     for (int index = 0; index < ORDER_COUNT; index++) {
       subject.exchange("35=D 54=1 44=90 38=1 11=" + index);

@@ -139,12 +139,16 @@ public final class CacheDirectory implements AutoCloseable {
     }
 
     @Override
-    public void readEntries(byte[] prefix, BiConsumer<byte[], byte[]> consumer) {
-      var key = new DatabaseEntry(prefix);
+    public void readEntries(
+        byte[] prefix, byte[] firstKey, int maxCount, BiConsumer<byte[], byte[]> consumer) {
+      int count = 0;
+      var key = new DatabaseEntry(firstKey);
       var value = new DatabaseEntry();
       try (Cursor cursor = database.openCursor(null, CursorConfig.READ_UNCOMMITTED)) {
         for (Get move = Get.SEARCH_GTE;
-            moveCursor(cursor, key, value, move) && hasPrefix(key.getData(), prefix);
+            count++ < maxCount
+                && moveCursor(cursor, key, value, move)
+                && hasPrefix(key.getData(), prefix);
             move = Get.NEXT) {
           consumer.accept(key.getData(), value.getData());
         }

@@ -13,7 +13,13 @@ public interface CacheTable {
   byte @Nullable [] findValue(byte[] key);
 
   /** Passes the entries whose keys start with {@code prefix} to {@code consumer}. */
-  void readEntries(byte[] prefix, BiConsumer<byte[], byte[]> consumer);
+  default void readEntries(byte[] prefix, BiConsumer<byte[], byte[]> consumer) {
+    readEntries(prefix, prefix, Integer.MAX_VALUE, consumer);
+  }
+
+  /** As above, for at most {@code maxCount} entries from {@code firstKey} on, by ascending key. */
+  void readEntries(
+      byte[] prefix, byte[] firstKey, int maxCount, BiConsumer<byte[], byte[]> consumer);
 
   /** An empty value is a deletion. */
   void writeEntries(List<Map.Entry<byte[], byte[]>> entries);

@@ -152,6 +152,13 @@ public final class FirmCache implements Store.FinalState {
     return summary.commitCount == 0 ? new TreeMap<>() : buffer.listEntries(firm, table.getCode());
   }
 
+  @Override
+  public Store.Page listPage(Table table, long firstNumber, int maxCount) {
+    return summary.commitCount == 0
+        ? new Store.Page(new TreeMap<>(), 0)
+        : buffer.listPage(firm, table.getCode(), firstNumber, maxCount);
+  }
+
   /**
    * Takes a gateway record of {@code step}, and returns the commit that it completes, if any.
    * {@code decoder} gets all records of that commit.

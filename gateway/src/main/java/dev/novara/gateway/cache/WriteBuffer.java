@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.novara.gateway.store.Json;
 import dev.novara.gateway.store.Key;
+import dev.novara.gateway.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -95,20 +97,33 @@ final class WriteBuffer {
   }
 
   SortedMap<Long, byte[]> listEntries(int owner, int tableCode) {
+    return listPage(owner, tableCode, 0, Integer.MAX_VALUE).entries();
+  }
+
+  /** Reads at most {@code maxCount} entries from the table, and adds the changes in their range. */
+  Store.Page listPage(int owner, int tableCode, long firstNumber, int maxCount) {
     SortedMap<Long, byte[]> entries = new TreeMap<>();
     table.readEntries(
         createKeyBuffer(owner, tableCode, 0).array(),
+        encodeKey(owner, new Key(tableCode, firstNumber)),
+        maxCount,
         (key, value) -> entries.put(ByteBuffer.wrap(key).getLong(PREFIX_BYTES), value));
+    // The table orders the numbers as unsigned ones.
+    long lastNumber =
+        entries.size() < maxCount ? -1 : Collections.max(entries.keySet(), Long::compareUnsigned);
     BiConsumer<OwnedKey, Object> overwriter =
         (name, value) -> {
-          if (name.owner == owner && name.key.tableCode() == tableCode) {
-            entries.put((Long) name.key.name(), (byte[]) value);
+          if (name.owner == owner
+              && name.key.tableCode() == tableCode
+              && name.key.name() instanceof Long number
+              && Long.compareUnsigned(number - firstNumber, lastNumber - firstNumber) <= 0) {
+            entries.put(number, (byte[]) value);
           }
         };
     writtenChanges.forEach(overwriter);
     changes.forEach(overwriter);
     entries.values().removeIf(value -> value.length == 0);
-    return entries;
+    return new Store.Page(entries, lastNumber + 1);
   }
 
   /** An empty {@code byte[]} is a deletion. */

@@ -27,14 +27,17 @@ public final class MassStatus {
     this.reportSink = reportSink;
   }
 
-  /** Selects the orders that are open now. Each report has the state at its own time. */
-  public void startAnswer(MassStatusRequest request) {
+  /**
+   * Selects the orders that are open now, and returns the count of those that it has examined. Each
+   * report has the state at its own time.
+   */
+  public int startAnswer(MassStatusRequest request) {
     String rejection =
         isAnswering() ? "busy: an earlier request is still being answered" : request.rejection();
     if (rejection != null) {
       reportSink.accept(
           reports.createBusinessReject(MsgType.ORDER_MASS_STATUS_REQUEST, request.id(), rejection));
-      return;
+      return 0;
     }
     orders.getOpenOrders().stream()
         .filter(request::selectsOrder)
@@ -48,6 +51,7 @@ public final class MassStatus {
       placeholder.isRejected = true;
       sendReport(placeholder);
     }
+    return orders.getOpenOrders().size();
   }
 
   public boolean isAnswering() {

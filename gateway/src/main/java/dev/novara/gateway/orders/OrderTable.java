@@ -6,10 +6,9 @@ import dev.novara.gateway.store.Store.Counter;
 import dev.novara.gateway.store.Table;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One firm's open orders, and its latest retired ClOrdIDs with the orders that they name. */
@@ -28,10 +27,7 @@ public final class OrderTable {
 
   private final Store store;
 
-  private final Map<Long, Order> ordersById = new HashMap<>();
-  private final Map<Long, Order> ordersByBookId = new HashMap<>();
-  private final Map<String, Order> ordersByClOrdId = new HashMap<>();
-  private final Set<Long> upgradedOrderIds = new HashSet<>();
+  private final OpenOrderIndex openOrders;
   private final Counter retiredIdCount;
   private final Counter retiredIdCountAtReset;
   private final Counter retiredIdCountAtPreviousReset;
@@ -51,9 +47,10 @@ public final class OrderTable {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   private record RetiredId(long index, @Nullable Order order, long orderId, boolean isRejected) {}
 
-  public OrderTable(Store store) {
+  /** {@code openOrders} must have all open orders of {@code store}. */
+  public OrderTable(Store store, OpenOrderIndex openOrders) {
     this.store = store;
-
+    this.openOrders = openOrders;
     retiredIdCount = store.loadCounter("retired_id_count", 0);
     retiredIdCountAtReset = store.loadCounter("retired_id_count_at_reset", 0);
     retiredIdCountAtPreviousReset =
@@ -61,19 +58,27 @@ public final class OrderTable {
     possibleReuseFlag = store.loadCounter("has_possible_reuse", 0);
     boolean hasForgottenIds = retiredIdCount.getValue() > OLD_RETAINED_ID_COUNT;
     forgottenIdFlag = store.loadCounter("has_forgotten_ids", hasForgottenIds ? 1 : 0);
-    store.listValues(Table.OPEN_ORDER, Order.class).forEach(this::indexOrder);
   }
 
   public Collection<Order> getOpenOrders() {
-    return ordersById.values();
+    return openOrders.ordersById.values();
+  }
+
+  /** Returns the open orders that an earlier release stored, by ascending id. */
+  List<Order> listUpgradedOrders() {
+    return openOrders.upgradedOrderIds.stream()
+        .sorted()
+        .map(id -> Objects.requireNonNull(openOrders.ordersById.get(id)))
+        .filter(Order::isUpgraded)
+        .toList();
   }
 
   public boolean hasUpgradedOrders() {
-    return !upgradedOrderIds.isEmpty();
+    return !openOrders.upgradedOrderIds.isEmpty();
   }
 
   @Nullable Order findOpenOrder(long bookOrderId) {
-    return ordersByBookId.get(bookOrderId);
+    return openOrders.ordersByBookId.get(bookOrderId);
   }
 
   @Nullable Order findForeignOrder(long bookOrderId) {
@@ -84,12 +89,12 @@ public final class OrderTable {
   public @Nullable Order findOpenOrder(LaneRequest request) {
     return request.orderId() == 0
         ? findOpenOrder(request.bookOrderId())
-        : ordersById.get(request.orderId());
+        : openOrders.ordersById.get(request.orderId());
   }
 
   /** Returns the open or completed order whose chain has {@code clOrdId}, or null. */
   @Nullable Order findOrder(String clOrdId) {
-    Order order = ordersByClOrdId.get(clOrdId);
+    Order order = openOrders.ordersByClOrdId.get(clOrdId);
     RetiredId retiredId = order == null ? findRetiredId(clOrdId) : null;
     if (retiredId == null) {
       return order;
@@ -97,7 +102,7 @@ public final class OrderTable {
     if (retiredId.orderId == 0) {
       return retiredId.order;
     }
-    order = ordersById.get(retiredId.orderId);
+    order = openOrders.ordersById.get(retiredId.orderId);
     return order == null ? findCompletedOrder(retiredId.orderId) : order;
   }
 
@@ -108,7 +113,7 @@ public final class OrderTable {
 
   /** Returns whether an order or an executed request has {@code clOrdId}. */
   boolean isIdUsed(String clOrdId, boolean includesIdsBeforeReset) {
-    if (ordersByClOrdId.containsKey(clOrdId)) {
+    if (openOrders.ordersByClOrdId.containsKey(clOrdId)) {
       return true;
     }
     RetiredId retiredId = findRetiredId(clOrdId);
@@ -120,7 +125,7 @@ public final class OrderTable {
   /** Returns whether {@code clOrdId} is unknown, and an executed request may have had it. */
   boolean mayBeForgottenId(String clOrdId) {
     return forgottenIdFlag.getValue() != 0
-        && !ordersByClOrdId.containsKey(clOrdId)
+        && !openOrders.ordersByClOrdId.containsKey(clOrdId)
         && findRetiredId(clOrdId) == null;
   }
 
@@ -145,7 +150,7 @@ public final class OrderTable {
    * Lets {@code clOrdId} name the order {@code orderId}, if the id is unlinked and that is open.
    */
   void linkEarlierId(String clOrdId, long orderId) {
-    Order order = ordersById.get(orderId);
+    Order order = openOrders.ordersById.get(orderId);
     if (order != null && isUnlinkedId(clOrdId)) {
       long index = Objects.requireNonNull(findRetiredId(clOrdId)).index;
       store.putValue(Table.HISTORY, clOrdId, new RetiredId(index, null, orderId, false));
@@ -189,7 +194,7 @@ public final class OrderTable {
         retireId(ORDER_ID_PREFIX + order.orderId, order);
       }
     } else {
-      indexOrder(order);
+      openOrders.addOrder(order);
       store.putValue(Table.OPEN_ORDER, order.orderId, order);
     }
   }
@@ -213,10 +218,7 @@ public final class OrderTable {
 
   /** Forgets an order. Its ids may then change, before it is saved again. */
   void removeOrder(Order order) {
-    ordersById.remove(order.orderId, order);
-    upgradedOrderIds.remove(order.orderId);
-    ordersByBookId.remove(order.bookOrderId, order);
-    ordersByClOrdId.remove(order.clOrdId, order);
+    openOrders.removeOrder(order);
     store.deleteValue(Table.OPEN_ORDER, order.orderId);
   }
 
@@ -258,14 +260,5 @@ public final class OrderTable {
 
   private @Nullable RetiredId findRetiredId(String clOrdId) {
     return store.findValue(Table.HISTORY, clOrdId, RetiredId.class);
-  }
-
-  private void indexOrder(Order order) {
-    ordersById.put(order.orderId, order);
-    ordersByBookId.put(order.bookOrderId, order);
-    ordersByClOrdId.put(order.clOrdId, order);
-    if (order.isUpgraded()) {
-      upgradedOrderIds.add(order.orderId);
-    }
   }
 }

@@ -42,7 +42,7 @@ public final class UpgradedOrders {
     this.orders = orders;
     this.requestSink = requestSink;
     closeFlag = store.loadCounter("has_seen_close", 0);
-    orders.getOpenOrders().stream().filter(Order::isUpgraded).forEach(uncanceledOrders::add);
+    uncanceledOrders.addAll(orders.listUpgradedOrders());
     Counter linkFlag = store.loadCounter("has_linked_earlier_ids", 0);
     if (orders.hasUpgradedOrders() && linkFlag.getValue() == 0) {
       sessionStore.readReplacedReports().forEach(this::linkEarlierId);
@@ -69,7 +69,7 @@ public final class UpgradedOrders {
     if (closeFlag.getValue() != 0) {
       handleClose();
     }
-    orders.getOpenOrders().stream().filter(Order::isUpgraded).forEach(unflaggedOrders::add);
+    unflaggedOrders.addAll(orders.listUpgradedOrders());
     submitDayFlags();
   }
 

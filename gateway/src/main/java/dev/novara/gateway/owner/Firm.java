@@ -9,6 +9,7 @@ import dev.novara.gateway.orders.Instrument;
 import dev.novara.gateway.orders.LaneRequest;
 import dev.novara.gateway.orders.MassStatus;
 import dev.novara.gateway.orders.MassStatusRequest;
+import dev.novara.gateway.orders.OpenOrderIndex;
 import dev.novara.gateway.orders.Order;
 import dev.novara.gateway.orders.OrderTable;
 import dev.novara.gateway.orders.PendingRequests;
@@ -88,6 +89,7 @@ public final class Firm implements SessionListener {
   /** Loads the firm from {@code store}. Its requests and reports depend on no other clock. */
   public Firm(
       Store store,
+      OpenOrderIndex openOrders,
       int firm,
       Instrument instrument,
       NanoClock clock,
@@ -96,7 +98,7 @@ public final class Firm implements SessionListener {
     this.venue = venue;
     sessionStore = new SessionStore(store);
     session = new FixSession(sessionStore, firm, instrument, clock, utcClock, this);
-    orders = new OrderTable(store);
+    orders = new OrderTable(store, openOrders);
     tickSizes = new TickSizes(store, instrument);
     pendingRequests =
         new PendingRequests(
@@ -279,8 +281,8 @@ public final class Firm implements SessionListener {
   }
 
   @Override
-  public void onMassStatusRequest(MassStatusRequest request) {
-    massStatus.startAnswer(request);
+  public int onMassStatusRequest(MassStatusRequest request) {
+    return massStatus.startAnswer(request);
   }
 
   @Override

@@ -120,20 +120,20 @@ final class FirmBinder {
     binding = link.bind(firm, clientId, timeoutNanos, mode, new Attempt(++attemptIndex));
   }
 
-  /** Returns true once for each binding, when the cache has reached its fence. */
-  boolean tryPassFence() {
+  /** Returns whether the cache has reached a fence that awaits {@link #passFence}. */
+  boolean isAtFence() {
     // Until the feed names the fence's epoch, the cached steps can be ones that a restore has lost.
-    if (state != State.FENCED
-        || follower.getLastEpoch() < fenceEpoch
-        || follower.getCompleteStep(firm) < fenceStep) {
-      return false;
-    }
+    return state == State.FENCED
+        && follower.getLastEpoch() >= fenceEpoch
+        && follower.getCompleteStep(firm) >= fenceStep;
+  }
+
+  void passFence() {
     setState(State.BOUND);
     passedFenceStep = fenceStep;
     if (mode.keepsRegistration()) {
       timeoutNanos = follower.getFirm(firm).getDisconnectTimeoutNanos();
     }
-    return true;
   }
 
   void close() {

@@ -3,7 +3,7 @@ package dev.novara.gateway.owner;
 import dev.novara.gateway.cache.CacheFollower;
 import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.orders.DisconnectState;
-import dev.novara.gateway.orders.OrderTable;
+import dev.novara.gateway.orders.OpenOrderIndex;
 import dev.novara.gateway.orders.TickSizes;
 import dev.novara.gateway.session.FixSession;
 import dev.novara.gateway.session.LogonValidator;
@@ -65,6 +65,9 @@ final class FirmOwner {
 
   /** The Logons that have arrived before the first binding. */
   private final Map<Connection, Logon> firstLogons = new HashMap<>();
+
+  /** It is filled before {@link #state} is created. */
+  private OpenOrderIndex openOrders = new OpenOrderIndex();
 
   private @Nullable LoadedFirm state;
   private @Nullable CompletableFuture<Long> timeoutQuery;
@@ -152,10 +155,13 @@ final class FirmOwner {
 
   /** Takes each final commit of the firm. */
   void handleCommit(Commit commit) {
-    if (state == null || isEnded) {
+    if (isEnded) {
       return;
     }
-    if (commit.writerId() == writerId) {
+    if (state == null) {
+      // The commit can change an order that is loaded.
+      openOrders = new OpenOrderIndex();
+    } else if (commit.writerId() == writerId) {
       state.commits.confirmCommit();
     } else {
       end("another gateway has taken the firm over");
@@ -176,11 +182,15 @@ final class FirmOwner {
       return false;
     }
     try {
-      if (binder.tryPassFence()) {
+      if (binder.isAtFence()) {
         if (state == null) {
           follower.discardAcceptedImport(firm);
-          state = new LoadedFirm(firm, writerId, context, follower, codec);
+          if (!openOrders.loadNextPage(follower.getFirm(firm))) {
+            return true;
+          }
+          state = new LoadedFirm(firm, writerId, openOrders, context, follower, codec);
         }
+        binder.passFence();
         state.startBinding(binder.getFenceStep(), follower.getIncarnation());
         isRecovering = true;
       }
@@ -351,10 +361,15 @@ final class FirmOwner {
         && !hasTickSizeConflict(store);
   }
 
-  /** Loads the open orders only if the configured tick size differs from the stored one. */
   private boolean hasTickSizeConflict(Store store) {
-    return new TickSizes(store, context.instrument()).findConflict(true) != null
-        && !new OrderTable(store).getOpenOrders().isEmpty();
+    if (new TickSizes(store, context.instrument()).findConflict(true) == null) {
+      return false;
+    }
+    var firstOrders = new OpenOrderIndex();
+    while (!firstOrders.loadNextPage(follower.getFirm(firm)) && firstOrders.isEmpty()) {
+      // All orders of that page have ended.
+    }
+    return !firstOrders.isEmpty();
   }
 
   /** Returns -1 until the replicas have told a timeout that precedes the cache's first step. */

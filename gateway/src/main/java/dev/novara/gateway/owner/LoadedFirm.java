@@ -3,6 +3,7 @@ package dev.novara.gateway.owner;
 import dev.novara.gateway.cache.CacheFollower;
 import dev.novara.gateway.cache.FirmCache;
 import dev.novara.gateway.orders.LaneRequest;
+import dev.novara.gateway.orders.OpenOrderIndex;
 import dev.novara.gateway.orders.Rejection;
 import dev.novara.gateway.store.CommitCodec;
 import dev.novara.gateway.store.Store;
@@ -49,6 +50,7 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
   LoadedFirm(
       int number,
       long writerId,
+      OpenOrderIndex openOrders,
       SessionContext context,
       CacheFollower follower,
       CommitCodec codec) {
@@ -64,7 +66,15 @@ final class LoadedFirm implements Firm.Venue, RequestSender.Listener {
     sender =
         new RequestSender(
             context.finalityBoundNanos(), context.clock(), new SplittableRandom(writerId), this);
-    firm = new Firm(store, number, context.instrument(), context.clock(), context.utcClock(), this);
+    firm =
+        new Firm(
+            store,
+            openOrders,
+            number,
+            context.instrument(),
+            context.clock(),
+            context.utcClock(),
+            this);
     firm.pendingRequests.getRequests().forEach(sender::addOpenRequest);
     incarnation = store.loadCounter("incarnation", follower.getIncarnation());
     boolean isWithoutState = cache.getCommitCount() == 0;

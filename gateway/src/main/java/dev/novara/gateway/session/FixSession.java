@@ -47,6 +47,9 @@ public final class FixSession {
 
   private static final int MESSAGES_PER_COMMIT = 64;
 
+  /** A mass status uses the share of one further message for this many orders that it examines. */
+  private static final int SCANNED_ORDERS_PER_MESSAGE = 256;
+
   private static final int MAX_SEQUENCE_NUMBER = 2_000_000_000;
 
   private final SessionListener listener;
@@ -168,6 +171,9 @@ public final class FixSession {
         break;
       }
       engine.callSession(() -> receiveMessage(message));
+      receiveBudget -=
+          Math.min(
+              receiveBudget - 1, requests.takeScannedOrderCount() / SCANNED_ORDERS_PER_MESSAGE);
       continueResend();
       confirmations.releaseLogout();
     }

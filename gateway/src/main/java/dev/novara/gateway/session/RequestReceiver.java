@@ -33,6 +33,7 @@ final class RequestReceiver {
   private final FirmClock firmClock;
   private final Instrument instrument;
   private final SessionListener listener;
+  private int scannedOrderCount;
 
   RequestReceiver(
       SessionEngine engine,
@@ -47,12 +48,19 @@ final class RequestReceiver {
     this.listener = listener;
   }
 
+  /** Returns the count of orders that requests have examined since the last call. */
+  int takeScannedOrderCount() {
+    int count = scannedOrderCount;
+    scannedOrderCount = 0;
+    return count;
+  }
+
   /** Takes a request that QuickFIX/J has verified. */
   void receiveRequest(Message message)
       throws FieldNotFound, UnsupportedMessageType, IncorrectTagValue {
     if (getType(message).equals(MsgType.ORDER_MASS_STATUS_REQUEST)) {
       MassStatusRequest request = MassStatusRequest.parse(message, instrument);
-      engine.addCallback(() -> listener.onMassStatusRequest(request));
+      engine.addCallback(() -> scannedOrderCount += listener.onMassStatusRequest(request));
       return;
     }
     Duration age = firmClock.getAge(message);

@@ -45,7 +45,8 @@ public interface SessionListener {
    */
   void onCommand(Command command, Duration age, RequestOrigin origin);
 
-  void onMassStatusRequest(MassStatusRequest request);
+  /** Returns the count of orders that it has examined. */
+  int onMassStatusRequest(MassStatusRequest request);
 
   /** A request with {@code clOrdId} got a session-level Reject. */
   void onInvalidRequest(String clOrdId);

@@ -23,6 +23,16 @@ public final class Store {
 
     /** Returns a new map of the entries of {@code table}, whose keys are numbers. */
     SortedMap<Long, byte[]> listEntries(Table table);
+
+    /** Returns about {@code maxCount} of those entries, from {@code firstNumber} on. */
+    Page listPage(Table table, long firstNumber, int maxCount);
+  }
+
+  /** Consecutive entries. The next page starts at {@code nextNumber}, unless that is 0. */
+  public record Page(SortedMap<Long, byte[]> entries, long nextNumber) {
+    public boolean isLast() {
+      return nextNumber == 0;
+    }
   }
 
   private final FinalState finalState;

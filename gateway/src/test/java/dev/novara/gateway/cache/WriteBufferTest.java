@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.gateway.store.Key;
+import dev.novara.gateway.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -51,8 +52,20 @@ final class WriteBufferTest {
         }
         assertThat(buffer.findBytes(1, key)).isEqualTo(expectedValues.get(number));
         assertThat(buffer.listEntries(1, TABLE_CODE)).containsExactlyEntriesOf(expectedValues);
+        assertThat(joinPages(buffer, 1 + count % 3)).containsExactlyEntriesOf(expectedValues);
       }
     }
+  }
+
+  private static SortedMap<Long, byte[]> joinPages(WriteBuffer buffer, int maxCount) {
+    SortedMap<Long, byte[]> entries = new TreeMap<>();
+    Store.Page page = null;
+    do {
+      page = buffer.listPage(1, TABLE_CODE, page == null ? 0 : page.nextNumber(), maxCount);
+      assertThat(page.entries().keySet()).noneMatch(entries::containsKey);
+      entries.putAll(page.entries());
+    } while (!page.isLast());
+    return entries;
   }
 
   @Test

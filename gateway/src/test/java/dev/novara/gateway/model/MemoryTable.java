@@ -11,6 +11,14 @@ import java.util.function.BiConsumer;
 public final class MemoryTable implements CacheTable {
   private final TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   private MemoryTable flushedCopy;
+  private int readCount;
+
+  /** Returns the count of entries that ranges have read since the last call. */
+  public int takeReadCount() {
+    int count = readCount;
+    readCount = 0;
+    return count;
+  }
 
   /** Returns what a power loss leaves at least. */
   public MemoryTable getFlushedCopy() {
@@ -33,10 +41,16 @@ public final class MemoryTable implements CacheTable {
   }
 
   @Override
-  public void readEntries(byte[] prefix, BiConsumer<byte[], byte[]> consumer) {
-    entries.tailMap(prefix).entrySet().stream()
+  public void readEntries(
+      byte[] prefix, byte[] firstKey, int maxCount, BiConsumer<byte[], byte[]> consumer) {
+    entries.tailMap(firstKey).entrySet().stream()
         .takeWhile(entry -> hasPrefix(entry.getKey(), prefix))
-        .forEach(entry -> consumer.accept(entry.getKey(), entry.getValue()));
+        .limit(maxCount)
+        .forEach(
+            entry -> {
+              readCount++;
+              consumer.accept(entry.getKey(), entry.getValue());
+            });
   }
 
   @Override
