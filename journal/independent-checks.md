@@ -198,7 +198,7 @@ These ran on `402fd8e9`, within 21 minutes on 20 CPUs. The manual has the result
 
 | Found by | Bug | State |
 |---|---|---|
-| 5 of 200 simulator seeds with gateway records | [A backlog of records makes every order of its session BUSY](bugs/record-backlog-starves-orders.md) | Open |
+| 5 of 200 simulator seeds with gateway records | [A backlog of records makes every order of its session BUSY](bugs/record-backlog-starves-orders.md) | Fixed |
 | 1 of 800 simulator seeds | [A standby exits beside two disks from before a restore](bugs/standby-exits-beside-two-old-disks.md) | Open |
 | 30 s of fuzzing | [A remote client loops for ever at the largest step number](bugs/remote-client-loops-at-largest-step.md) | Fixed |
 

@@ -16,7 +16,15 @@ final class RequestQueue {
   /** The field with the position that the firm's records had when the request arrived. */
   private static final int RECORD_POSITION_OFFSET = REQUEST_BYTES + Long.BYTES;
 
-  private static final int ENTRY_BYTES = RECORD_POSITION_OFFSET + Long.BYTES;
+  private static final int SLACK_OFFSET = RECORD_POSITION_OFFSET + Long.BYTES;
+
+  /** The field with the time beyond which no wait for records moves the deadline. */
+  private static final int MAX_DEADLINE_OFFSET = SLACK_OFFSET + Long.BYTES;
+
+  private static final int ENTRY_BYTES = MAX_DEADLINE_OFFSET + Long.BYTES;
+
+  /** That wait, in default slacks. The blocks take the windows of 400 sessions in this time. */
+  private static final int MAX_RECORD_WAIT_SLACKS = 40;
 
   private final int firm;
   private final ByteQueue records;
@@ -41,19 +49,21 @@ final class RequestQueue {
       return false;
     }
     long recordPosition = records.getWritePosition();
+    long recordWaitEndNanos = nowNanos + (long) MAX_RECORD_WAIT_SLACKS * defaultSlackNanos;
     for (int position = offset; position < offset + length; position += REQUEST_BYTES) {
       int entryOffset = getOffset(count++);
       long header = IngressMessages.getWord(buffer, position, 0);
-      int slackNanos = IngressMessages.unpackSlackNanos(header);
+      int requestedNanos = IngressMessages.unpackSlackNanos(header);
+      int slackNanos = requestedNanos == 0 ? defaultSlackNanos : requestedNanos;
       entries.putLong(
           entryOffset,
           StepBatch.packHeader(firm, StepBatch.unpackType(header), StepBatch.unpackFlags(header)));
       entries.putLong(entryOffset + Long.BYTES, IngressMessages.getWord(buffer, position, 1));
       entries.putLong(entryOffset + 2 * Long.BYTES, IngressMessages.getWord(buffer, position, 2));
       entries.putLong(entryOffset + 3 * Long.BYTES, IngressMessages.getWord(buffer, position, 3));
-      entries.putLong(
-          entryOffset + REQUEST_BYTES,
-          nowNanos + (slackNanos == 0 ? defaultSlackNanos : slackNanos));
+      entries.putLong(entryOffset + REQUEST_BYTES, nowNanos + slackNanos);
+      entries.putLong(entryOffset + SLACK_OFFSET, slackNanos);
+      entries.putLong(entryOffset + MAX_DEADLINE_OFFSET, recordWaitEndNanos + slackNanos);
       entries.putLong(entryOffset + RECORD_POSITION_OFFSET, recordPosition);
     }
     return true;
@@ -61,8 +71,20 @@ final class RequestQueue {
 
   /** Makes the newest request expire at {@code deadlineNanos}, unless it does so earlier. */
   void limitLastDeadline(long deadlineNanos) {
-    if (!isExpired(count - 1, deadlineNanos)) {
-      entries.putLong(getOffset(count - 1) + REQUEST_BYTES, deadlineNanos);
+    limitTime(getOffset(count - 1) + REQUEST_BYTES, deadlineNanos);
+    limitTime(getOffset(count - 1) + MAX_DEADLINE_OFFSET, deadlineNanos);
+  }
+
+  /**
+   * Restarts the slack of the first request if it waits for an earlier record. Otherwise a constant
+   * backlog of records would let every request expire. Later requests keep their deadlines, so that
+   * none outlasts an earlier one with a longer slack.
+   */
+  void restartSlackIfAwaitingRecords(long nowNanos) {
+    if (count > 0 && isAwaitingRecords(0) && !isExpired(0, nowNanos)) {
+      int offset = getOffset(0);
+      entries.putLong(offset + REQUEST_BYTES, nowNanos + entries.getLong(offset + SLACK_OFFSET));
+      limitTime(offset + REQUEST_BYTES, entries.getLong(offset + MAX_DEADLINE_OFFSET));
     }
   }
 
@@ -88,7 +110,7 @@ final class RequestQueue {
   /** Returns false if request {@code index} waits for an earlier record, or the lane refuses it. */
   boolean tryStage(int index, RequestChannel channel, long nowNanos) {
     int offset = getOffset(index);
-    return entries.getLong(offset + RECORD_POSITION_OFFSET) <= records.getReadPosition()
+    return !isAwaitingRecords(index)
         && channel.stage(
                 nowNanos,
                 entries.getLong(offset),
@@ -103,6 +125,16 @@ final class RequestQueue {
     count -= removedCount;
     // Restarting at index 0 keeps the entries in use in the cache.
     headIndex = count == 0 ? 0 : headIndex + removedCount;
+  }
+
+  private boolean isAwaitingRecords(int index) {
+    return entries.getLong(getOffset(index) + RECORD_POSITION_OFFSET) > records.getReadPosition();
+  }
+
+  private void limitTime(int offset, long maxNanos) {
+    if (entries.getLong(offset) - maxNanos > 0) {
+      entries.putLong(offset, maxNanos);
+    }
   }
 
   private int getOffset(int index) {

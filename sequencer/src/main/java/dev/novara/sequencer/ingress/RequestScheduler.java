@@ -108,6 +108,9 @@ final class RequestScheduler {
       for (; session.queue.getCount() > 0 && session.queue.isExpired(0, nowNanos); shedCount++) {
         sendBusy(session);
       }
+      if (session.writesRecords) {
+        session.queue.restartSlackIfAwaitingRecords(nowNanos);
+      }
       boolean hasPenalty = penalties.hasPenalty(session.firm, nowNanos);
       if (hasPenalty) {
         for (int count = session.queue.findFirstCancel(); count > 0; count--, shedCount++) {

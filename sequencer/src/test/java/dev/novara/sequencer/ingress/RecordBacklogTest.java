@@ -2,7 +2,6 @@ package dev.novara.sequencer.ingress;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.block.GatewayRecords;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -17,15 +16,32 @@ class RecordBacklogTest extends RequestSchedulerFixture {
       new UnsafeBuffer(new byte[RECORD_BYTES - GatewayRecords.HEADER_BYTES]);
 
   @Test
-  @ExpectedToFail(
-      value = "an order's slack runs while it waits for its session's records",
-      failure = "orders applied during the backlog")
   void firmThatWritesMoreRecordsThanTheBlocksTakeStillTrades() {
     first.writesRecords = true;
     assertThat(countAppliedOrders(1)).isEqualTo(200);
     countAppliedOrders(2);
 
     assertThat(countAppliedOrders(2)).as("orders applied during the backlog").isPositive();
+  }
+
+  @Test
+  void anOrderThatWaitsForRecordsExpiresAtItsStaleDeadline() {
+    first.writesRecords = true;
+    records.tryAdd(first, record, 0, record.capacity());
+    addOrders(first, 1, SHORT_SLACK_NANOS);
+    first.queue.limitLastDeadline(clock.nanoTime() + 3 * SHORT_SLACK_NANOS);
+
+    runCycles(2 * SHORT_SLACK_NANOS / CYCLE_NANOS);
+    assertThat(first.queue.getCount()).isOne();
+    runCycles(SHORT_SLACK_NANOS / CYCLE_NANOS + 2);
+    assertThat(first.queue.getCount()).isZero();
+    assertThat(book.getLastStep()).isZero();
+  }
+
+  private void runCycles(int count) {
+    for (int cycle = 0; cycle < count; cycle++) {
+      runCycle();
+    }
   }
 
   /** Sends 200 orders. Each follows {@code recordCount} records, or as many as the window takes. */
@@ -38,9 +54,7 @@ class RecordBacklogTest extends RequestSchedulerFixture {
       addOrders(first, 1, SHORT_SLACK_NANOS);
       records.forwardRecords();
       encoderQueue.removeFirst(encoderQueue.getSize());
-      for (int cycle = 0; cycle < 100_000 / CYCLE_NANOS; cycle++) {
-        runCycle();
-      }
+      runCycles(100_000 / CYCLE_NANOS);
     }
     return book.getLastStep() - firstStep;
   }
