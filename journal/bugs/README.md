@@ -224,7 +224,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A `FeedClient` that subscribed at a stored step missed an earlier restore](stored-feed-position-misses-restore.md)
 - [A synced replica never got the last blocks of an idle log](stream-behind-its-replica.md)
 - [A pause during a query blocked later queries for three times as long](pause-during-query-blocks-certificates.md)
-- [Slow readers of old steps starve a recent subscription (open)](slow-readers-starve-replay.md)
+- [Slow readers of old steps starved a recent subscription](slow-readers-starve-replay.md)
 
 ## Clients
 
@@ -287,7 +287,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A valid resume failed with "the venue's log ended"](resume-fails-with-false-end-of-log.md)
 - [A running lane client got no finality after all replicas had moved](running-lane-client-misses-moves.md)
 - [A tracker kept canceled orders of another host](tracker-keeps-canceled-order-of-other-host.md)
-- [A remote client keeps a moved gateway's address (open)](remote-client-keeps-old-address.md)
+- [A remote client kept a moved gateway's address](remote-client-keeps-old-address.md)
 
 ## Cancel on disconnect
 
@@ -454,7 +454,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A replacement of an order of release 0.2.0 did not decide its expiry](upgraded-day-order-survives-close.md)
 - [A FIX day order of release 0.2.0 traded after the close](upgraded-day-order-trades-next-day.md)
 - [A remote client reported a restore that had not happened](abandoned-bind-discards-epochs.md)
-- [A backlog of gateway records makes every order of its session BUSY (open)](record-backlog-starves-orders.md)
+- [A backlog of gateway records made every order of its session BUSY](record-backlog-starves-orders.md)
 - [A remote client loops for ever at the largest step number](remote-client-loops-at-largest-step.md)
 - [Copying unchanged passwords ended sessions](copied-password-counts-as-revoked.md)
 - [A gateway's `--accept-data-loss` never expired, and was not stored](data-loss-option-never-expires.md)
@@ -498,9 +498,9 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [No sequencer connected to a gateway that was brought back](returned-gateway-gets-no-sequencer.md)
 - [A standby that missed `member add gateway` served no gateway](sequencer-down-during-add-serves-no-gateway.md)
 - [An added network lane moves the other lanes to other shards (open)](added-network-lane-moves-shards.md)
-- [A maker that is being filled never finishes its bind (open)](filled-maker-never-rebinds.md)
-- [One firm's Logon or mass status stalls other FIX sessions (open)](large-firm-stalls-other-fix-sessions.md)
-- [An overload makes remote clients leave healthy gateways (open)](overload-causes-rebind-storm.md)
+- [A maker that was being filled never finished its bind](filled-maker-never-rebinds.md)
+- [One firm's Logon or mass status stalled other FIX sessions](large-firm-stalls-other-fix-sessions.md)
+- [An overload made remote clients leave healthy gateways](overload-causes-rebind-storm.md)
 - [A remote firm's bind waits for the appliers' backlog (open)](rebind-waits-for-applier-backlog.md)
 
 ## Keys and grants
