@@ -46,7 +46,7 @@ final class GatewayChangePolicy {
   }
 
   private long getTimeoutNanos(long boundNanos, long nowNanos) {
-    return SILENCE_BOUND_COUNT * boundNanos << getDoublingCount(nowNanos);
+    return (SILENCE_BOUND_COUNT * boundNanos) << getDoublingCount(nowNanos);
   }
 
   private int getDoublingCount(long nowNanos) {

@@ -8,6 +8,7 @@ import dev.novara.gateway.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.SortedMap;
@@ -57,8 +58,8 @@ final class WriteBufferTest {
     }
   }
 
-  private static SortedMap<Long, byte[]> joinPages(WriteBuffer buffer, int maxCount) {
-    SortedMap<Long, byte[]> entries = new TreeMap<>();
+  private static Map<Long, byte[]> joinPages(WriteBuffer buffer, int maxCount) {
+    var entries = new TreeMap<Long, byte[]>();
     Store.Page page = null;
     do {
       page = buffer.listPage(1, TABLE_CODE, page == null ? 0 : page.nextNumber(), maxCount);
