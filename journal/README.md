@@ -56,6 +56,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [The election model, and the rules that it corrected](election-model.md)
 - [A history of any length](epoch-history.md)
 - [Incarnations, and what a restore keeps](incarnations.md)
+- [The restore id](restore-id.md)
 - [Failover time](failover.md)
 - [Which sequencer leads](leader-placement.md)
 - [Limiting a standby's lag](standby-lag.md)

@@ -187,7 +187,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`trades` omitted the labels of a firm that had used a large id](trades-omit-label-of-large-id.md)
 - [`trades` lacked the Account of a repriced overnight order](trades-omits-account-of-overnight-order.md)
 - [The runbook never reached the second of two lost disks](two-replacements-wait-for-each-other.md)
-- [A damaged oldest snapshot blocks the backup (open)](damaged-old-snapshot-blocks-backup.md)
+- [A damaged oldest snapshot blocked the backup, and a damaged only one cost the vote](damaged-old-snapshot-blocks-backup.md)
+- [`backup` counted a backfilling directory as empty](backup-counts-backfilling-as-empty.md)
 
 ## Feed
 
@@ -497,7 +498,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A removed gateway that was cut off did not stop](removed-gateway-keeps-running.md)
 - [No sequencer connected to a gateway that was brought back](returned-gateway-gets-no-sequencer.md)
 - [A standby that missed `member add gateway` served no gateway](sequencer-down-during-add-serves-no-gateway.md)
-- [An added network lane moves the other lanes to other shards (open)](added-network-lane-moves-shards.md)
+- [An added network lane moves the other lanes to other shards](added-network-lane-moves-shards.md)
 - [A maker that was being filled never finished its bind](filled-maker-never-rebinds.md)
 - [One firm's Logon or mass status stalled other FIX sessions](large-firm-stalls-other-fix-sessions.md)
 - [An overload made remote clients leave healthy gateways](overload-causes-rebind-storm.md)
@@ -609,16 +610,16 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A new order with PossResend got the status of an order from before a reset](fix-new-order-gets-old-status.md)
 - [`handover` did not end a pin that only an absent sequencer knew](handover-after-restart-keeps-pin.md)
 - [A mass status ignored UnderlyingSecurityID](mass-status-ignores-underlying-id.md)
-- [No alert fires while two replicas' disks hang (open)](alerts-miss-hung-disks.md)
-- [No alert fires while another host's lead blocks all lane clients (open)](alerts-miss-unserved-lanes.md)
+- [No alert fires while two replicas' disks hang](alerts-miss-hung-disks.md)
+- [No alert fires while another host's lead blocks all lane clients](alerts-miss-unserved-lanes.md)
 - [A handover to a lagging standby stops the venue (open)](handover-to-lagging-standby.md)
 - [A quorum with a lagging replica needs links between the replicas (open)](lagging-quorum-needs-peer-links.md)
-- [A running exporter omits an added server (open)](metrics-omit-added-server.md)
+- [A running exporter omits an added server](metrics-omit-added-server.md)
 - [A healthy standby falls 100M steps behind (open)](standby-lag-is-not-limited.md)
-- [`status` is healthy while no replica serves recent steps (open)](status-misses-applier-backlog.md)
-- [Nothing reports an expired gateway certificate (open)](status-misses-expired-certificate.md)
-- [`status` is healthy while a gateway cannot serve (open)](status-misses-gateway-that-cannot-serve.md)
-- [`status` is healthy while the only standby cannot lead (open)](status-misses-standby-without-quorum.md)
+- [`status` is healthy while no replica serves recent steps](status-misses-applier-backlog.md)
+- [Nothing reports an expired gateway certificate](status-misses-expired-certificate.md)
+- [`status` is healthy while a gateway cannot serve](status-misses-gateway-that-cannot-serve.md)
+- [`status` is healthy while the only standby cannot lead](status-misses-standby-without-quorum.md)
 
 ## Tests and measurement
 
