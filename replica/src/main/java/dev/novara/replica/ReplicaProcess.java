@@ -37,6 +37,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.SleepingIdleStrategy;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.agrona.concurrent.SystemNanoClock;
 
@@ -137,6 +138,10 @@ public final class ReplicaProcess implements AutoCloseable {
     AgentThreads threads = resources.add(new AgentThreads());
     node.startThreads(threads, enableRealTime(config, index, counters));
     feed.startThreads(threads);
+    if (Boolean.getBoolean("novara.replica.scanner")) {
+      threads.startWithShortSlice(
+          FeedAgents.createScanner(config, directory, counters), new SleepingIdleStrategy(500_000));
+    }
     // The name gives it a low priority.
     Thread.ofPlatform().name("applier-warm-up").daemon().start(() -> warmUp(config));
     counters.markReady();
