@@ -32,6 +32,9 @@ final class BinarySession {
   /** A bind waits this many finality bounds for a sequencer. */
   static final int SEQUENCER_WAIT_BOUND_COUNT = 5;
 
+  /** A session whose reads have at most this many messages on average is quiet. */
+  private static final int MAX_QUIET_MESSAGES = 16;
+
   private static final int MAX_TYPE_OR_FLAGS = 15;
 
   final int firm;
@@ -58,6 +61,7 @@ final class BinarySession {
   private long lastReceiveNanos;
   private int unansweredCount;
   private int stagedCount;
+  private int meanMessageCount;
   private boolean isHeartbeatDue;
   private boolean isNoticeDue;
   private boolean isNoticeScheduled;
@@ -95,6 +99,10 @@ final class BinarySession {
     return unansweredCount > 0;
   }
 
+  boolean isQuiet() {
+    return meanMessageCount <= MAX_QUIET_MESSAGES;
+  }
+
   boolean isWriteBlocked() {
     return isWriteBlocked;
   }
@@ -118,6 +126,7 @@ final class BinarySession {
     sendStagedRequests();
     if (messageCount > 0 && closeReason == null) {
       lastReceiveNanos = nowNanos;
+      meanMessageCount = (3 * meanMessageCount + messageCount) / 4;
       if (disconnectTimeoutNanos > 0) {
         venue.markLive(firm, disconnectTimeoutNanos);
       }

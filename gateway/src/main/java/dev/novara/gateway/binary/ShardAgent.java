@@ -60,8 +60,8 @@ final class ShardAgent implements Agent, Venue {
   private final GatewayHealth health;
   private final Queue<Login> newLogins = new ConcurrentLinkedQueue<>();
   private final IdentityHashMap<BinarySession, Member> members = new IdentityHashMap<>();
-  private final Queue<Member> readableMembers = new ArrayDeque<>();
-  private final Queue<BinarySession> scheduledSessions = new ArrayDeque<>();
+  private final TwoClassQueue<Member> readableMembers = new TwoClassQueue<>();
+  private final TwoClassQueue<BinarySession> scheduledSessions = new TwoClassQueue<>();
   private final Queue<BinarySession> noticeSessions = new ArrayDeque<>();
   private final UnsafeBuffer requestRecords =
       new UnsafeBuffer(new byte[IngressMessages.MAX_OPEN_REQUESTS * IngressMessages.REQUEST_BYTES]);
@@ -173,7 +173,7 @@ final class ShardAgent implements Agent, Venue {
 
   @Override
   public void schedulePoll(BinarySession session) {
-    scheduledSessions.add(session);
+    scheduledSessions.add(session, session.isQuiet());
     hasPendingWrites = true;
   }
 
@@ -259,7 +259,7 @@ final class ShardAgent implements Agent, Venue {
     for (; count > 0 && nowNanos - startNanos < SLICE_NANOS; count--) {
       BinarySession session = scheduledSessions.remove();
       if (session.poll(nowNanos)) {
-        scheduledSessions.add(session);
+        scheduledSessions.add(session, false);
       }
       String closeReason = session.getCloseReason();
       if (closeReason != null) {
@@ -298,7 +298,7 @@ final class ShardAgent implements Agent, Venue {
       }
       if (readyKey.isReadable() && !isQueued) {
         isQueued = true;
-        readableMembers.add(this);
+        readableMembers.add(this, session.isQuiet());
       }
       return 1;
     }
