@@ -34,7 +34,8 @@ public final class HandoverCommand implements Callable<Integer> {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "How long to wait for the new leader. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to wait for a ready standby and the new leader. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds = 15;
 
   @Override
@@ -52,7 +53,7 @@ public final class HandoverCommand implements Callable<Integer> {
       int newIndex = result.newIndex();
       if (newIndex == oldIndex) {
         System.out.printf(
-            "No standby took over: sequencer%d is active again, in epoch %d.%n",
+            "No standby was ready to take over: sequencer%d is active, in epoch %d.%n",
             newIndex, result.newEpoch());
         return 1;
       }

@@ -70,7 +70,22 @@ public final class ControlSender implements AutoCloseable {
   public Handover sendHandover() {
     int oldEpoch = waitForEpochAbove(0, "no sequencer is active");
     int oldIndex = findEpochOwner(oldEpoch);
-    client.requestHandover(oldEpoch, Proposer.ANY_STANDBY);
+    boolean hasStandby =
+        readReports().stream().anyMatch(report -> report.getSequencerIndex() != oldIndex);
+    long deadlineNanos =
+        System.nanoTime() + TimeUnit.SECONDS.toNanos(hasStandby ? timeoutSeconds : 1);
+    // The active sequencer ignores the request while no standby is ready.
+    while (client.findServedEpochAbove(oldEpoch) == 0 && System.nanoTime() - deadlineNanos < 0) {
+      client.requestHandover(oldEpoch, Proposer.ANY_STANDBY);
+      long resendNanos = System.nanoTime() + RESEND_NANOS;
+      pollUntil(
+          () -> client.findServedEpochAbove(oldEpoch) != 0 || System.nanoTime() - resendNanos > 0);
+    }
+    if (client.findServedEpochAbove(oldEpoch) == 0
+        && readReports().stream()
+            .anyMatch(report -> report.isConnectedLeader() && report.getEpoch() == oldEpoch)) {
+      return new Handover(oldIndex, oldIndex, oldEpoch);
+    }
     int newEpoch = waitForEpochAbove(oldEpoch, "no sequencer took over from epoch " + oldEpoch);
     return new Handover(oldIndex, findEpochOwner(newEpoch), newEpoch);
   }

@@ -10,6 +10,7 @@ public final class LeaderPlacement {
   /** Handovers in a row wait up to this many times as long, so that a faulty host causes few. */
   private static final int MAX_DELAY_FACTOR = 64;
 
+  private final long maxLagSteps;
   private final long settleNanos;
   private final long timeoutNanos;
   private final SequencerReport own;
@@ -21,6 +22,8 @@ public final class LeaderPlacement {
 
   public LeaderPlacement(
       ConsensusSettings settings, SequencerReport own, SequencerReports reports, long nowNanos) {
+    // A standby calls itself lagging from half of that on, and its report is somewhat old.
+    maxLagSteps = 2L * settings.getMaxUnfinalizedSteps();
     settleNanos = settings.getSettleNanos();
     timeoutNanos = settings.electionTimeoutNanos();
     this.own = own;
@@ -59,6 +62,37 @@ public final class LeaderPlacement {
     return true;
   }
 
+  /** Returns whether a handover would interrupt the venue only for an election. */
+  public boolean hasReadyStandby(long nowNanos) {
+    for (int index = 0; index < reports.getCount(); index++) {
+      SequencerReport other = reports.getReport(index);
+      if (other.isPresent(nowNanos) && other.canTakeOver() && !isBehind(other)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a standby runs, and each one must first replay a backlog. */
+  public boolean areAllStandbysBehind(long nowNanos) {
+    boolean hasStandby = false;
+    for (int index = 0; index < reports.getCount(); index++) {
+      SequencerReport other = reports.getReport(index);
+      if (other.isPresent(nowNanos) && other.getSequencerIndex() != own.getSequencerIndex()) {
+        if (!isBehind(other)) {
+          return false;
+        }
+        hasStandby = true;
+      }
+    }
+    return hasStandby;
+  }
+
+  /** A standby that was paused does not yet know the final step, and reports itself ready. */
+  private boolean isBehind(SequencerReport standby) {
+    return own.getFinalStep() - standby.getAppliedStep() > maxLagSteps;
+  }
+
   /** Returns whether another sequencer with as much demand serves, or could at once. */
   public boolean hasAlternative(long nowNanos) {
     for (int index = 0; index < reports.getCount(); index++) {
@@ -93,6 +127,7 @@ public final class LeaderPlacement {
       SequencerReport other = reports.getReport(index);
       if (other.isPresent(nowNanos)
           && other.canTakeOver()
+          && !isBehind(other)
           && other.isPinnedOver(own)
           && other.getPin() == own.getPin()) {
         return true;

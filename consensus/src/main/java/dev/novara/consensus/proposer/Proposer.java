@@ -57,6 +57,9 @@ public final class Proposer implements QuorumBarrier {
   /** In place of a handover's target: the lead stays. */
   public static final int UNPIN = -2;
 
+  /** It is below the stop timeout of the systemd unit. */
+  private static final long MAX_STANDBY_WAIT_NANOS = 10_000_000_000L;
+
   private final ConsensusSettings settings;
   private final ReplicaSession[] sessions;
   private final StepPipeline pipeline;
@@ -96,6 +99,7 @@ public final class Proposer implements QuorumBarrier {
 
   private boolean isHandingOver;
   private boolean isRetired;
+  private long retireNanos;
 
   /** Whether the lanes show a higher epoch, which the replicas may not have reported. */
   private boolean hasLostLanes;
@@ -163,7 +167,10 @@ public final class Proposer implements QuorumBarrier {
     }
     reports.pinSequencer(Math.max(targetIndex, ANY_STANDBY), epoch);
     if (targetIndex == ANY_STANDBY) {
-      requestHandover();
+      // The operator repeats the request until a standby is ready.
+      if (!isServing() || placement.hasReadyStandby(cycleNanos)) {
+        requestHandover();
+      }
     } else if (targetIndex != UNPIN) {
       placement.onPinRequested();
     }
@@ -177,10 +184,21 @@ public final class Proposer implements QuorumBarrier {
     reportUpdater.setWarmingUp(isWarmingUp);
   }
 
-  /** Hands over, and never starts an election again. */
+  /** Hands over once {@link #isAwaitingStandby} is false, and never starts an election again. */
   public void retire() {
+    retireNanos = isRetired ? retireNanos : cycleNanos;
     isRetired = true;
-    requestHandover();
+    if (!isAwaitingStandby()) {
+      requestHandover();
+    }
+  }
+
+  /** Returns whether a retired sequencer still serves, so that a standby can catch up. */
+  public boolean isAwaitingStandby() {
+    return isRetired
+        && isServing()
+        && cycleNanos - retireNanos < MAX_STANDBY_WAIT_NANOS
+        && placement.areAllStandbysBehind(cycleNanos);
   }
 
   /**
@@ -253,6 +271,9 @@ public final class Proposer implements QuorumBarrier {
       eventLog.log(
           "handing over to a standby that the operator chose, or that has more requests, clients or pinned threads");
       requestHandover();
+    }
+    if (isRetired) {
+      retire();
     }
     int workCount = pipeline.pollSealedBlocks(sealedBlockConsumer);
     switch (role) {

@@ -3,7 +3,6 @@ package dev.novara.consensus.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.consensus.proposer.Proposer;
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.block.BlockHeader;
 import org.junit.jupiter.api.Test;
 
@@ -25,9 +24,6 @@ class LaggingStandbyHandoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a handover does not check for a standby that is ready",
-      failure = "time without a serving sequencer")
   void handoverToALaggingStandbyStopsTheVenueForAtMostTheSettleTime() {
     Proposer active = cluster.getProposer(0);
     Proposer standby = cluster.startSequencer(1, new SlowPipeline()).getProposer();
@@ -45,5 +41,24 @@ class LaggingStandbyHandoverTest {
         .as("time without a serving sequencer")
         .isLessThan(
             cluster.settings.getSettleNanos() + 10 * cluster.settings.electionTimeoutNanos());
+  }
+
+  @Test
+  void retiredSequencerServesUntilTheStandbyHasCaughtUp() {
+    Proposer active = cluster.getProposer(0);
+    Proposer standby = cluster.startSequencer(1, new SlowPipeline()).getProposer();
+    cluster.runTimeouts(1);
+    cluster.addSteps(0, 5 * cluster.settings.getMaxUnfinalizedSteps() / 2);
+
+    active.retire();
+    cluster.runTimeouts(2);
+    assertThat(active.isServing()).isTrue();
+
+    for (int count = 0; count < 400 && active.isServing(); count++) {
+      cluster.runTimeouts(1);
+    }
+    assertThat(active.getLog().getFinalStep() - standby.getOwnReport().getAppliedStep())
+        .isLessThanOrEqualTo(2L * cluster.settings.getMaxUnfinalizedSteps());
+    assertThat(active.isServing()).isFalse();
   }
 }
