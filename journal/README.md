@@ -65,6 +65,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Transport: authentication without stalling the vote](transport.md)
 - [A wiped replica votes first, and fetches its history afterwards](backfill.md)
 - [Bug notes](bugs/README.md#replication-and-elections)
+- [Limiting the appliers' lag](applier-lag.md)
 
 ## Storage, archives and backups
 

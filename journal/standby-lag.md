@@ -19,6 +19,9 @@ Standbys report their applied step through the replicas. Beyond the maximum lag,
 shrinks while trading continues. A minimum rate bounds the harm of a standby that is starved of CPU. Its lag then grows until it
 loads a snapshot.
 
+The first rule ended the limit after 5 ms without a report, which [left slow reporters unlimited](bugs/standby-lag-is-not-limited.md). `LagLimit` now paces by the measured rate, and
+also serves the [appliers](applier-lag.md).
+
 `StandbyLagLimitTest` runs the rule against a model with 40M steps/s offered:
 
 | Standby | Admitted | Lag |

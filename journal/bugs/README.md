@@ -189,6 +189,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The runbook never reached the second of two lost disks](two-replacements-wait-for-each-other.md)
 - [A damaged oldest snapshot blocked the backup, and a damaged only one cost the vote](damaged-old-snapshot-blocks-backup.md)
 - [`backup` counted a backfilling directory as empty](backup-counts-backfilling-as-empty.md)
+- [A sequencer that restarts in an overload gets only old snapshots (open)](restart-in-overload-gets-old-snapshots.md)
 
 ## Feed
 
@@ -502,7 +503,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A maker that was being filled never finished its bind](filled-maker-never-rebinds.md)
 - [One firm's Logon or mass status stalled other FIX sessions](large-firm-stalls-other-fix-sessions.md)
 - [An overload made remote clients leave healthy gateways](overload-causes-rebind-storm.md)
-- [A remote firm's bind waits for the appliers' backlog (open)](rebind-waits-for-applier-backlog.md)
+- [A remote firm's bind waited for the appliers' backlog](rebind-waits-for-applier-backlog.md)
 
 ## Keys and grants
 
@@ -612,10 +613,10 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A mass status ignored UnderlyingSecurityID](mass-status-ignores-underlying-id.md)
 - [No alert fires while two replicas' disks hang](alerts-miss-hung-disks.md)
 - [No alert fires while another host's lead blocks all lane clients](alerts-miss-unserved-lanes.md)
-- [A handover to a lagging standby stops the venue (open)](handover-to-lagging-standby.md)
+- [A handover to a lagging standby stopped the venue](handover-to-lagging-standby.md)
 - [A quorum with a lagging replica needs links between the replicas (open)](lagging-quorum-needs-peer-links.md)
 - [A running exporter omits an added server](metrics-omit-added-server.md)
-- [A healthy standby falls 100M steps behind (open)](standby-lag-is-not-limited.md)
+- [A healthy standby fell 100M steps behind](standby-lag-is-not-limited.md)
 - [`status` is healthy while no replica serves recent steps](status-misses-applier-backlog.md)
 - [Nothing reports an expired gateway certificate](status-misses-expired-certificate.md)
 - [`status` is healthy while a gateway cannot serve](status-misses-gateway-that-cannot-serve.md)

@@ -1,7 +1,8 @@
-# A remote firm's bind waits for the appliers' backlog (open)
+# A remote firm's bind waited for the appliers' backlog
 
 - **Found by:** an independent model tester.
-- **Symptom:** After the open, a firm that changes its gateway can neither trade nor cancel for 7-17 s.
-- **Cause, from reading:** A bind completes when a replica's feed has reached its fence, and nothing limits how far the appliers fall behind.
-- **Option, not yet tried:** Serve fences and the network firms' results without a book, or let admission follow the appliers' lag.
-- **Test:** `BinaryOverloadTest.aRebindDoesNotWaitForTheAppliersBacklog` is expected to fail.
+- **Symptom:** After the open, a firm that changed its gateway could neither trade nor cancel for 7-17 s. FIX orders waited as long, and `controls` timed out.
+- **Cause:** A bind completes when a replica's feed has reached its fence, and nothing limited how far the appliers fell behind.
+- **Fix:** Each vote reports its applier's progress, and [admission follows it](../applier-lag.md).
+- **Cost:** With a gateway, the open is as fast as the appliers: 5M/s instead of 12-19M/s with five replicas on five CPUs.
+- **Test:** `ApplierLagTest`, `ApplierReportTest` and `GatewayRecordFeedTest.theApplierReportsOnlyAGatewaysSubscription`. They replace a test that gave a bind a backlog and expected no wait, which only the rejected design could pass.

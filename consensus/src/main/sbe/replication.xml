@@ -108,6 +108,9 @@
     <field name="lastBlockIndex" id="4" type="int64"/>
     <field name="epoch" id="5" type="int32"/>
     <field name="state" id="6" type="ReplicaState"/>
+    <field name="appliedStep" id="7" type="int64" sinceVersion="9"/>
+    <field name="appliedStepsPerSecond" id="8" type="int64" sinceVersion="9"/>
+    <field name="gatewaySubscribed" id="9" type="Flag" sinceVersion="9"/>
   </sbe:message>
 
   <!-- Sequencer to replica -->

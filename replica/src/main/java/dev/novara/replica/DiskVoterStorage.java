@@ -2,6 +2,7 @@ package dev.novara.replica;
 
 import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.log.LogTail;
+import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.consensus.voter.VoterStorage;
 import dev.novara.platform.thread.WakeUpSignal;
 import dev.novara.protocol.EpochHistory;
@@ -35,6 +36,7 @@ final class DiskVoterStorage implements VoterStorage {
   private boolean isBusy;
   private boolean isRewritingLog;
   private long maxCopiedSteps = Long.MAX_VALUE;
+  private ApplierReport applierReport = ApplierReport.NONE;
 
   DiskVoterStorage(
       ReplicaDirectory directory,
@@ -145,6 +147,15 @@ final class DiskVoterStorage implements VoterStorage {
   private static boolean isOutside(LogPrefix snapshot, EpochHistory history) {
     long blockIndex = snapshot.position().blockIndex();
     return snapshot.history().findLastCommonBlock(blockIndex, history, Long.MAX_VALUE) < blockIndex;
+  }
+
+  void setApplierReport(ApplierReport report) {
+    applierReport = report;
+  }
+
+  @Override
+  public ApplierReport getApplierReport() {
+    return applierReport;
   }
 
   @Override

@@ -10,7 +10,7 @@ import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.platform.thread.WakeUpSignal;
 import dev.novara.protocol.net.Network;
-import dev.novara.replica.feed.SnapshotSource;
+import dev.novara.replica.feed.Applier;
 import dev.novara.replica.feed.VoterView;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.List;
@@ -112,9 +112,13 @@ public final class ReplicaNode implements AutoCloseable {
     return archiveReadAgent;
   }
 
-  /** Lets sequencers that start get a fresh snapshot. Call it before the agents run. */
-  public void setSnapshotSource(SnapshotSource source) {
-    fetchServer.setRefresher(new SnapshotRefresher(settings.getSnapshotCostSteps(), source));
+  /**
+   * Lets sequencers that start get a fresh snapshot, and the votes report the lag of {@code
+   * applier}. Call it before the agents run.
+   */
+  public void setApplier(Applier applier) {
+    storage.setApplierReport(applier);
+    fetchServer.setRefresher(new SnapshotRefresher(settings.getSnapshotCostSteps(), applier));
   }
 
   /**

@@ -37,7 +37,6 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
-import org.agrona.concurrent.SleepingIdleStrategy;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.agrona.concurrent.SystemNanoClock;
 
@@ -131,17 +130,13 @@ public final class ReplicaProcess implements AutoCloseable {
         resources.add(
             FeedAgents.create(
                 config, credentials, directory, node.getVoterView(), counters, networkDecorator));
-    node.setSnapshotSource(feed.getApplier());
+    node.setApplier(feed.getApplier());
     node.enableBackfill(
         ConsensusSettings.from(config).getMaxReplaySteps(),
         () -> networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.BACKFILL)));
     AgentThreads threads = resources.add(new AgentThreads());
     node.startThreads(threads, enableRealTime(config, index, counters));
     feed.startThreads(threads);
-    if (Boolean.getBoolean("novara.replica.scanner")) {
-      threads.startWithShortSlice(
-          FeedAgents.createScanner(config, directory, counters), new SleepingIdleStrategy(500_000));
-    }
     // The name gives it a low priority.
     Thread.ofPlatform().name("applier-warm-up").daemon().start(() -> warmUp(config));
     counters.markReady();

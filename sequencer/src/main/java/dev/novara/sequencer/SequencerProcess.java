@@ -307,7 +307,7 @@ public final class SequencerProcess implements AutoCloseable {
     return isSpinning ? YieldingIdleStrategy.INSTANCE : IdleMode.SLEEP.createIdleStrategy();
   }
 
-  /** The timeout starts when a long order has made its last progress. */
+  /** The timeout starts after the wait for a standby, and after a long order's last progress. */
   private void waitForHandover(SequencerNode node) {
     ReplicationAgent agent = node.getReplicationAgent();
     agent.requestRetirement();
@@ -315,7 +315,7 @@ public final class SequencerProcess implements AutoCloseable {
     long progressNanos = System.nanoTime();
     while (!agent.isRetired() && System.nanoTime() - progressNanos < timeoutNanos) {
       LockSupport.parkNanos(IdleMode.SLEEP_NANOS);
-      if (node.getRoundAgent().consumeStopProgress()) {
+      if (node.getRoundAgent().consumeStopProgress() || agent.isAwaitingStandby()) {
         progressNanos = System.nanoTime();
       }
     }

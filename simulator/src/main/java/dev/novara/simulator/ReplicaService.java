@@ -189,7 +189,7 @@ final class ReplicaService extends Service {
             process,
             counters);
     if (environment.profile().snapshotIntervalSteps() != Integer.MAX_VALUE) {
-      node.setSnapshotSource(feed.getApplier());
+      node.setApplier(feed.getApplier());
     }
     instance = new Instance(directory, node, feed, directory.getLog().newReader());
     process.addExitAction(this::closeInstance);

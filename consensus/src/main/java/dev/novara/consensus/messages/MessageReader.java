@@ -11,6 +11,7 @@ import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
+import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
@@ -76,6 +77,7 @@ public final class MessageReader {
       case ReplicaStatusDecoder.TEMPLATE_ID -> ReplicaStatusDecoder.restoreIdEncodingOffset();
       case ElectionRequestDecoder.TEMPLATE_ID -> ElectionRequestDecoder.restoreIdEncodingOffset();
       case ReportDecoder.TEMPLATE_ID -> ReportDecoder.gatewayMasksEncodingOffset();
+      case VoteDecoder.TEMPLATE_ID -> VoteDecoder.appliedStepEncodingOffset();
       case JoinDecoder.TEMPLATE_ID -> JoinDecoder.restoreIdEncodingOffset();
       case SnapshotChunkDecoder.TEMPLATE_ID -> SnapshotChunkDecoder.finalBlockIndexEncodingOffset();
       case PollReportDecoder.TEMPLATE_ID -> PollReportDecoder.dueFirmsEncodingOffset();

@@ -146,7 +146,7 @@ public final class Replicator {
     stream.state = MessageReader.toReplicaState(vote.stateRaw());
     stream.flushedBlockIndex = vote.flushedBlockIndex();
     stream.lastBlockIndex = vote.lastBlockIndex();
-    session.setFlushedStep(vote.flushedStep());
+    session.recordVote(vote);
     progressNanos = nowNanos;
     stream.voteNanos = nowNanos;
     advanceFinalPosition();

@@ -5,6 +5,8 @@ import dev.novara.consensus.catchup.LagMonitor;
 import dev.novara.consensus.codec.Flag;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
+import dev.novara.consensus.codec.VoteDecoder;
+import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.consensus.messages.HistoryReceiver;
 import dev.novara.consensus.messages.HistorySender;
 import dev.novara.consensus.messages.MessageReader;
@@ -80,6 +82,7 @@ public final class ReplicaSession {
   private long finalBlockIndex;
   private long finalStep;
   private long flushedStep;
+  private final ApplierReport.Copy applierReport = new ApplierReport.Copy();
   private long utcMicros;
   private long clockOffsetNanos;
   private int partialFrameBytes;
@@ -405,7 +408,13 @@ public final class ReplicaSession {
     return flushedStep;
   }
 
-  public void setFlushedStep(long step) {
-    flushedStep = step;
+  /** Returns the report of the last vote that this sequencer received. */
+  public ApplierReport getApplierReport() {
+    return applierReport;
+  }
+
+  public void recordVote(VoteDecoder vote) {
+    flushedStep = vote.flushedStep();
+    applierReport.copyFrom(vote);
   }
 }

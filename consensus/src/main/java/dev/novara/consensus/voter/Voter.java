@@ -10,6 +10,7 @@ import dev.novara.consensus.codec.AppendDecoder;
 import dev.novara.consensus.codec.HeartbeatDecoder;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.log.LogTail;
+import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.consensus.messages.MessageReader;
 import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.protocol.EpochHistory;
@@ -494,8 +495,12 @@ public final class Voter {
     }
     votedBlockIndex = position.blockIndex();
     votedState = state;
+    ApplierReport applier = storage.getApplierReport();
     writer
         .beginVote()
+        .appliedStep(applier.getAppliedStep())
+        .appliedStepsPerSecond(applier.getStepsPerSecond())
+        .gatewaySubscribed(MessageWriter.toFlag(applier.hasGateway()))
         .flushedBlockIndex(position.blockIndex())
         .flushedStep(position.lastStep())
         .hashPrefix(position.hash().word0())

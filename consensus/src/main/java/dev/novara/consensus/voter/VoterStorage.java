@@ -2,6 +2,7 @@ package dev.novara.consensus.voter;
 
 import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.log.LogTail;
+import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
@@ -25,6 +26,10 @@ public interface VoterStorage {
   /** Returns the last step of the newest stored snapshot, or 0. */
   default long getSnapshotStep() {
     return 0;
+  }
+
+  default ApplierReport getApplierReport() {
+    return ApplierReport.NONE;
   }
 
   int getStoredPromise();

@@ -58,11 +58,20 @@ class MessageTest {
         .hashPrefix(-2)
         .lastBlockIndex(9)
         .epoch(3)
-        .state(ReplicaState.SYNCED);
+        .state(ReplicaState.SYNCED)
+        .appliedStep(90)
+        .appliedStepsPerSecond(5)
+        .gatewaySubscribed(MessageWriter.toFlag(true));
 
-    assertThat(captureFrame()).isEqualTo(toVersion9(VOTE_FRAME));
+    assertThat(captureFrame())
+        .isEqualTo(
+            "36" + toVersion9(VOTE_FRAME).substring(2) + "5a00000000000000050000000000000001");
     assertThat(wrapFrame(VOTE_FRAME)).isEqualTo(VoteDecoder.TEMPLATE_ID);
     assertThat(reader.readFields(new VoteDecoder()).hashPrefix()).isEqualTo(-2);
+    var report = new ApplierReport.Copy();
+    report.copyFrom(reader.readFields(new VoteDecoder()));
+    assertThat(report.getAppliedStep()).isZero();
+    assertThat(report.hasGateway()).isFalse();
   }
 
   @Test

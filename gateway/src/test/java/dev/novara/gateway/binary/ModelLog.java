@@ -33,9 +33,6 @@ final class ModelLog {
   long lastStep;
   long finalStep;
 
-  /** The replica has not applied later steps, so it serves none of their records. */
-  long maxAppliedStep = Long.MAX_VALUE;
-
   /** The steps before this one are in no archive. */
   long firstStoredStep = 1;
 
@@ -140,13 +137,12 @@ final class ModelLog {
 
     private void sendRecords(Handler handler, ReplicaConnection target, FeedRequest request) {
       int length = FeedMessages.RECORDS_OFFSET;
-      long appliedStep = Math.min(finalStep, maxAppliedStep);
-      long progressStep = appliedStep;
+      long progressStep = finalStep;
       for (; target.recordIndex < records.size(); target.recordIndex++) {
         long[] record = records.get(target.recordIndex);
         long step = record[FeedRecord.STEP_WORD];
-        if (step > appliedStep || length + FeedRecord.BYTES > message.capacity()) {
-          progressStep = Math.min(appliedStep, step - 1);
+        if (step > finalStep || length + FeedRecord.BYTES > message.capacity()) {
+          progressStep = Math.min(finalStep, step - 1);
           break;
         }
         long index = isEvent(record) ? record[FeedRecord.DETAIL_WORD] : 0;

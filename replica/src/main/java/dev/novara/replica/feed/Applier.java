@@ -1,6 +1,7 @@
 package dev.novara.replica.feed;
 
 import dev.novara.book.OrderBook;
+import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.LogPosition;
@@ -15,9 +16,9 @@ import org.agrona.concurrent.status.AtomicCounter;
  * Applies the final blocks to the replica's book, one per duty cycle, and publishes their records.
  * Without a subscriber it defers the records, and writes none that it would evict on catching up.
  * It starts from the newest intact snapshot. Voting never waits for it, nor does it wait for a
- * subscriber.
+ * subscriber, but the sequencer admits less while it lags.
  */
-public final class Applier implements Agent, SnapshotSource, AutoCloseable {
+public final class Applier implements Agent, SnapshotSource, ApplierReport, AutoCloseable {
   public static final String APPLIED_STEP_COUNTER = "applied_step";
   public static final String SNAPSHOT_STEP_COUNTER = "snapshot_step";
 
@@ -41,10 +42,12 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   private final SnapshotTaker snapshots;
   private final QueryQueue queries;
   private final MarketCounters market;
+  private final SpeedMeter speedMeter = new SpeedMeter();
   private final AtomicCounter appliedStep;
   private final AtomicCounter snapshotStep;
   private volatile State state = State.RESTORING;
   private volatile boolean hasSubscribers;
+  private volatile boolean hasGateway;
   private long retryNanos;
   private boolean hasLoggedFailure;
 
@@ -106,6 +109,23 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   @Override
   public long getAppliedStep() {
     return appliedStep.get();
+  }
+
+  @Override
+  public long getStepsPerSecond() {
+    return speedMeter.getStepsPerSecond();
+  }
+
+  @Override
+  public boolean hasGateway() {
+    return hasGateway;
+  }
+
+  /** Any thread may call it. */
+  void setHasGateway(boolean hasGateway) {
+    if (this.hasGateway != hasGateway) {
+      this.hasGateway = hasGateway;
+    }
   }
 
   /** Asks for a snapshot of at least the blocks that are final now. Any thread may call it. */
@@ -180,6 +200,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
       deferredBlocks.recordOldestBlock();
       return 1;
     }
+    long startNanos = clock.nanoTime();
     if (follower.readBlock()) {
       boolean isSmall = follower.getBlock().getStepCount() < settings.minDeferredSteps();
       if (deferredBlocks.isEmpty() && (isSubscribed || isSmall)) {
@@ -197,6 +218,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
         deferredBlocks.recordOldestBlock();
       }
       appliedStep.setRelease(follower.getBlockLastStep());
+      speedMeter.recordBlock(follower.getBlock().getStepCount(), clock.nanoTime() - startNanos);
       hasLoggedFailure = false;
       return 1;
     }

@@ -121,13 +121,6 @@ public final class FeedAgents implements AutoCloseable {
     }
   }
 
-  /** Returns the prototype of a feed without a book. */
-  public static Agent createScanner(
-      ClusterConfig config, ReplicaDirectory directory, Counters counters) {
-    return new NetworkStepScanner(
-        directory.getLog(), config.venue(), config.getNetworkLaneMask(), counters);
-  }
-
   public Applier getApplier() {
     return applier;
   }

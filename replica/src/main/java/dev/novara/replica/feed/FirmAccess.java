@@ -57,7 +57,11 @@ final class FirmAccess {
   }
 
   boolean canReadGatewayRecords() {
-    return isOperator() || client.role() == Principal.Role.GATEWAY;
+    return isOperator() || isGateway();
+  }
+
+  boolean isGateway() {
+    return client.role() == Principal.Role.GATEWAY;
   }
 
   boolean isAnyLane() {

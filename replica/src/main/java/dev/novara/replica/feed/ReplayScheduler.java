@@ -36,10 +36,12 @@ final class ReplayScheduler {
 
   void assignRings(List<Subscription> subscriptions, long nowNanos) {
     boolean hasReader = false;
+    boolean hasGateway = false;
     Subscription longestWaiter = null;
     for (int index = 0; index < subscriptions.size(); index++) {
       Subscription subscription = subscriptions.get(index);
       hasReader |= !subscription.isFinalityOnly();
+      hasGateway |= subscription.isOfGateway();
       if (!assignRing(subscription, nowNanos)
           && (longestWaiter == null
               || subscription.getDetachedNanos() - longestWaiter.getDetachedNanos() < 0)) {
@@ -47,6 +49,7 @@ final class ReplayScheduler {
       }
     }
     applier.setHasSubscribers(hasReader);
+    applier.setHasGateway(hasGateway);
     Replayer available = stopUnusedReplays(nowNanos);
     if (longestWaiter != null && available != null) {
       startReplay(available, longestWaiter, subscriptions, nowNanos);

@@ -36,6 +36,7 @@ final class Subscription {
   private final RecordRedactor redactor;
   private final int requestId;
   private final FeedFilter filter;
+  private final boolean isOfGateway;
   private final long heartbeatIntervalNanos;
   private @Nullable FillSearch search;
   private BooleanSupplier isKeyCurrent = () -> true;
@@ -80,6 +81,7 @@ final class Subscription {
     filter = FeedMessages.decodeEnum(FeedFilter.class, request.option());
     RequestRefusedException.refuseUnless(
         filter != FeedFilter.GATEWAY || access.canReadGatewayRecords(), FeedError.FORBIDDEN);
+    isOfGateway = access.isGateway();
     redactor = new RecordRedactor(access, filter, sender.getBuffer());
     nextStep = request.step();
     nextRecordIndex = request.argument();
@@ -134,6 +136,10 @@ final class Subscription {
 
   boolean isAttached() {
     return ring != null;
+  }
+
+  boolean isOfGateway() {
+    return isOfGateway;
   }
 
   boolean isFinalityOnly() {

@@ -26,6 +26,20 @@ class GatewayRecordFeedTest extends FeedFixture {
   private final Random random = new Random(1);
 
   @Test
+  void theApplierReportsOnlyAGatewaysSubscription() {
+    Applier applier = replicas.getFirst().feed.getApplier();
+    log.addRestingOrders(1, 10);
+    applyLog();
+    runUntilComplete(subscribe(Principal.OPERATOR, 1, FeedFilter.ALL));
+    assertThat(applier.hasGateway()).isFalse();
+
+    RecordingSubscriber gateway = subscribe(GATEWAY, 1, FeedFilter.GATEWAY);
+    runUntil(applier::hasGateway);
+    gateway.client.unsubscribe();
+    runUntil(() -> !applier.hasGateway());
+  }
+
+  @Test
   void deliversEachRecordOnceBeforeItsStepAlsoAcrossReplicas() {
     RecordingSubscriber live = subscribe(Principal.OPERATOR, 1, FeedFilter.GATEWAY);
     RecordingSubscriber moving = subscribe(Principal.OPERATOR, 1, FeedFilter.GATEWAY);

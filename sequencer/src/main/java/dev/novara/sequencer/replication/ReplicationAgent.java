@@ -5,20 +5,22 @@ import dev.novara.consensus.codec.SequencerState;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.consensus.log.BlockBuffer;
 import dev.novara.consensus.log.SequencerLog;
-import dev.novara.consensus.messages.SequencerReport;
-import dev.novara.consensus.messages.SequencerReports;
+import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.proposer.ProposerEndpoint;
+import dev.novara.consensus.session.ReplicaSession;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.net.Network;
 import dev.novara.sequencer.control.VenueController;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.AdmissionGate;
-import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the proposer, publishes the final position to the lanes, and moves the admission gate. */
 public final class ReplicationAgent implements Agent {
@@ -45,11 +47,14 @@ public final class ReplicationAgent implements Agent {
   private final LaneMonitor laneMonitor;
   private final ClientMonitor clientMonitor;
   private final LongConsumer pollExchange;
-  private final StandbyLagLimit[] lagLimits;
+  private final FollowerAdmission followers;
+  private final IntToLongFunction flushedSteps;
+  private final IntFunction<@Nullable ApplierReport> applierReports = this::findApplierReport;
 
   private volatile boolean isHandoverRequested;
   private volatile boolean isRetirementRequested;
   private volatile boolean isRetired;
+  private volatile boolean isAwaitingStandby;
   private volatile boolean isWarmingUp;
   private volatile boolean isStarting = true;
 
@@ -63,6 +68,7 @@ public final class ReplicationAgent implements Agent {
 
   private long highestAppliedStep;
   private long finalBlockIndex;
+  private long cycleNanos;
   private long nextGateNanos;
   private long nextSampleNanos;
   private Runnable responseReader = () -> {};
@@ -98,10 +104,8 @@ public final class ReplicationAgent implements Agent {
     admission =
         new FinalityAdmission(
             settings.finalityBoundNanos(), settings.sealNanos(), settings.getMaxUnfinalizedSteps());
-    lagLimits = new StandbyLagLimit[SequencerReports.MAX_SLOT_COUNT];
-    Arrays.setAll(
-        lagLimits,
-        _ -> new StandbyLagLimit(settings.getMaxStandbyLagSteps(), settings.finalityBoundNanos()));
+    flushedSteps = index -> endpoint.getSession(index).getFlushedStep();
+    followers = new FollowerAdmission(settings);
     nextSampleNanos = clock.nanoTime();
   }
 
@@ -135,6 +139,11 @@ public final class ReplicationAgent implements Agent {
     isRetirementRequested = true;
   }
 
+  /** See {@link Proposer#isAwaitingStandby}. Any thread may call it. */
+  public boolean isAwaitingStandby() {
+    return isAwaitingStandby;
+  }
+
   /** Returns whether a requested retirement is complete. Any thread may call it. */
   public boolean isRetired() {
     return isRetired;
@@ -144,6 +153,7 @@ public final class ReplicationAgent implements Agent {
   public int doWork() {
     int workCount = network.poll(endpoint, 0);
     long nowNanos = clock.nanoTime();
+    cycleNanos = nowNanos;
     boolean isSampleDue = nowNanos - nextSampleNanos >= 0;
     if (isSampleDue) {
       nextSampleNanos = nowNanos + settings.getHeartbeatIntervalNanos();
@@ -208,6 +218,7 @@ public final class ReplicationAgent implements Agent {
     }
     if (isRetirementRequested) {
       proposer.retire();
+      isAwaitingStandby = proposer.isAwaitingStandby();
       isRetired = proposer.getRole() == Proposer.Role.STANDBY;
     }
   }
@@ -255,27 +266,22 @@ public final class ReplicationAgent implements Agent {
       gate.setStepLimit(
           Math.min(
               admission.computeStepLimit(nowNanos, tailAgeNanos),
-              computeStandbyStepLimit(nowNanos)));
+              computeFollowerStepLimit(nowNanos)));
     }
   }
 
-  private long computeStandbyStepLimit(long nowNanos) {
-    long stepLimit = Long.MAX_VALUE;
-    for (int index = 0; index < proposer.getReports().getCount(); index++) {
-      SequencerReport report = proposer.getReports().getReport(index);
-      if (report.isPresent(nowNanos) && report.isStartedStandby()) {
-        stepLimit =
-            Math.min(
-                stepLimit,
-                lagLimits[index].computeStepLimit(
-                    report.getAppliedStep(),
-                    log.getFinalStep(),
-                    log.getTail().getLastStep(),
-                    nowNanos));
-      }
-    }
-    counters.recordGateMove(stepLimit != Long.MAX_VALUE);
-    return stepLimit;
+  private long computeFollowerStepLimit(long nowNanos) {
+    followers.setPositions(log.getFinalStep(), log.getTail().getLastStep(), nowNanos);
+    long standbyLimit = followers.computeStandbyLimit(proposer.getReports());
+    long applierLimit = followers.computeApplierLimit(applierReports, flushedSteps);
+    counters.recordGateMove(standbyLimit != Long.MAX_VALUE, applierLimit != Long.MAX_VALUE);
+    return Math.min(standbyLimit, applierLimit);
+  }
+
+  private @Nullable ApplierReport findApplierReport(int replicaIndex) {
+    ReplicaSession session = endpoint.getSession(replicaIndex);
+    ApplierReport report = session.getApplierReport();
+    return session.isPresent(cycleNanos) && report.getAppliedStep() > 0 ? report : null;
   }
 
   @Override

@@ -34,6 +34,7 @@ final class SequencerCounters {
   private final AtomicCounter standbyLag;
   private final AtomicCounter elections;
   private final AtomicCounter standbyLimited;
+  private final AtomicCounter applierLimited;
   private final AtomicCounter standbyReady;
   private final AtomicCounter clientLanes;
   private final AtomicCounter laneDirectoryId;
@@ -58,6 +59,7 @@ final class SequencerCounters {
     syncedReplicas = counters.getCounter("synced_replicas");
     standbyLag = counters.getCounter("standby_lag_steps");
     standbyLimited = counters.getCounter("standby_limited_total");
+    applierLimited = counters.getCounter("applier_limited_total");
     standbyReady = counters.getCounter("standby_ready");
     clientLanes = counters.getCounter("client_lanes");
     laneDirectoryId = counters.getCounter("lane_directory_id");
@@ -88,7 +90,10 @@ final class SequencerCounters {
     }
   }
 
-  void recordGateMove(boolean isLimitedByStandby) {
+  void recordGateMove(boolean isLimitedByStandby, boolean isLimitedByApplier) {
+    if (isLimitedByApplier) {
+      applierLimited.incrementRelease();
+    }
     if (isLimitedByStandby) {
       standbyLimited.incrementRelease();
     }

@@ -2,7 +2,6 @@ package dev.novara.sequencer.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.protocol.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** An active sequencer and a standby, in ticks of 50 us. The standby reports every 0.5 ms. */
@@ -11,7 +10,8 @@ final class StandbyLagLimitTest {
   private static final long TICK_NANOS = 50_000;
   private static final int TICKS_PER_SECOND = 20_000;
 
-  private final StandbyLagLimit limit = new StandbyLagLimit(MAX_LAG_STEPS, 10_000_000);
+  private final LagLimit limit = new LagLimit(10_000_000);
+  private final LagLimit.Inputs inputs = new LagLimit.Inputs();
   private long nowNanos = 1L << 50;
   private long lastStep = 1;
   private long appliedStep = 1;
@@ -54,7 +54,6 @@ final class StandbyLagLimitTest {
   }
 
   @Test
-  @ExpectedToFail(value = "5 ms without progress remove the limit", failure = "maximum lag")
   void aStandbyThatAdvancesEveryTwentyMillisecondsHasABoundedLag() {
     reportIntervalTicks = 400;
 
@@ -65,12 +64,15 @@ final class StandbyLagLimitTest {
 
   /** Returns the count of admitted steps. */
   private long runSecond(long offeredPerSecond, long replayedPerSecond) {
+    inputs.maxLagSteps = MAX_LAG_STEPS;
+    inputs.minStepsPerNano = MAX_LAG_STEPS / 40e6;
     long firstStep = lastStep;
     for (int tick = 0; tick < TICKS_PER_SECOND; tick++) {
       nowNanos += TICK_NANOS;
       appliedStep = Math.min(lastStep, appliedStep + replayedPerSecond / TICKS_PER_SECOND);
       reportedStep = tick % reportIntervalTicks == 0 ? appliedStep : reportedStep;
-      long stepLimit = limit.computeStepLimit(reportedStep, lastStep, lastStep, nowNanos);
+      inputs.setPositions(lastStep, lastStep, nowNanos);
+      long stepLimit = limit.computeStepLimit(reportedStep, 0, inputs);
       lastStep = Math.clamp(stepLimit, lastStep, lastStep + offeredPerSecond / TICKS_PER_SECOND);
       maxLagSteps = Math.max(maxLagSteps, lastStep - appliedStep);
     }
