@@ -170,7 +170,7 @@ enum PlantedBug {
       replaceCall("tryForwardEntry", code -> code.pop().pop2().pop2().iconst_1())),
   REQUEST_BEFORE_ITS_RECORD(
       "sequencer.ingress.RequestQueue",
-      "tryStage",
+      "isAwaitingRecords",
       replaceCall("getReadPosition", code -> code.pop().loadConstant(Long.MAX_VALUE))),
   RECORDS_OF_AN_OLD_EPOCH(
       "sequencer.replication.EncoderAgent",
