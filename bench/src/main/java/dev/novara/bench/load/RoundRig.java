@@ -13,6 +13,7 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.LaneMemory;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
@@ -82,6 +83,10 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]>, Long
   private final LaneClient[] clients;
   private final RecordingRing[] recordings;
   private final long[] drainedCount = new long[1];
+
+  /** For each generator thread, the duration of its earlier turns, in which the price drifts. */
+  private final long[] loadedNanos = new long[SERVER_THREAD_COUNT + Limits.MAX_LANES];
+
   private volatile long stoppedTurnNanos;
 
   /** {@code directory} gets the recordings, which nothing analyzes. */
@@ -169,7 +174,9 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]>, Long
       runAgent(guards.get(threadIndex - 2), turn[1]);
     } else {
       List<Integer> lanes = plan.threads().get(threadIndex - SERVER_THREAD_COUNT).lanes();
-      generateLoad(lanes.stream().map(lane -> drivers[lane]).toArray(LaneDriver[]::new), turn);
+      LaneDriver[] laneDrivers = lanes.stream().map(i -> drivers[i]).toArray(LaneDriver[]::new);
+      generateLoad(laneDrivers, turn, turn[0] - loadedNanos[threadIndex]);
+      loadedNanos[threadIndex] += turn[2] == 0 ? 0 : turn[1] - turn[0];
       totals[3] = lanes.stream().mapToLong(lane -> clients[lane].getNextSequence()).sum();
     }
     return totals;
@@ -232,13 +239,14 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]>, Long
     stoppedTurnNanos = endNanos;
   }
 
-  private static void generateLoad(LaneDriver[] laneDrivers, long[] turn) {
+  private static void generateLoad(LaneDriver[] laneDrivers, long[] turn, long originNanos) {
     var phase = new Phase(1, (double) turn[2], Arrivals.POISSON, Burst.NONE, Sweep.NONE);
     for (LaneDriver driver : laneDrivers) {
       driver.startPhase(0, phase, turn[0]);
     }
     for (long nowNanos; (nowNanos = CLOCK.nanoTime()) < turn[1] + MARGIN_NANOS; ) {
       for (LaneDriver driver : laneDrivers) {
+        driver.setElapsedNanos(turn[2] == 0 ? 0 : nowNanos - originNanos);
         nowNanos = driver.pollClient(nowNanos);
         if (nowNanos < turn[1]) {
           nowNanos =
