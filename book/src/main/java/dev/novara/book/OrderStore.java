@@ -95,10 +95,7 @@ final class OrderStore {
   /** Removes a new order that has no entry in the removal log, without an entry. */
   void discardOrder(long order) {
     if (Orders.isQueued(base, order)) {
-      long node = Orders.getNode(base, order);
-      PriceTotals.addToNodeLeaf(
-          base, node, -PriceTotals.packOrder(Orders.getQuantity(base, order)));
-      OrderLinker.unlinkNode(base, order, node);
+      OrderLinker.removeNode(base, Orders.getNode(base, order));
     }
     withdrawOrder(order);
   }

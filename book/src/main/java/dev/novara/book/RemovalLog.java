@@ -17,9 +17,9 @@ import static dev.novara.book.Layout.TOMBSTONES;
 
 /**
  * Removes quantity from orders, and logs each removal. The entries of the uncommitted batch revert
- * it. A queued order without quantity is a <i>tombstone</i>: its entry stays until {@link
- * Maintenance} unlinks its node, and so does its quantity in the total of its leaf, unless a reader
- * of totals has it subtracted earlier.
+ * it. A queued order without quantity is a <i>tombstone</i>: its quantity stays in the total of
+ * its leaf until {@link TombstoneUnlinker} unlinks its node, unless a reader of totals has it
+ * subtracted earlier.
  *
  * <pre>
  * 0  the order, plus the flags below    4  the removed quantity
@@ -79,13 +79,6 @@ final class RemovalLog {
     return entry & (0x1_0000_0000L - ORDER_BYTES);
   }
 
-  /** Takes the tombstone of {@code entry} out of the total of its leaf, unless it is out. */
-  static void subtractTombstone(long base, long entry, long node) {
-    if ((entry & SUBTRACTED) == 0) {
-      PriceTotals.addToNodeLeaf(base, node, -PriceTotals.packOrder(entry >>> 32));
-    }
-  }
-
   /**
    * Copies the tombstones among a chunk of the entries to their list, and returns its size. Only
    * the last chunk may have a count of entries that is no multiple of four.
@@ -119,7 +112,7 @@ final class RemovalLog {
     }
     putLong(base, item + REMOVALS, order | (long) quantity << 32);
     putInt(base, order + QUANTITY, remainingQuantity);
-    addToTotalIfQueued(order, -PriceTotals.packQuantity(quantity));
+    updateTotalIfQueued(order);
     return false;
   }
 
@@ -129,13 +122,13 @@ final class RemovalLog {
     invertDayBit(order);
   }
 
-  /** Makes the totals of all leaves exact. */
+  /** Takes the tombstones of the entries out of the totals of their leaves. */
   void subtractTombstones() {
     long base = this.base;
     for (long item = subtractedBytes, endItem = sizeBytes; item != endItem; item += ITEM_BYTES) {
       long entry = getLong(base, item + REMOVALS);
       if ((entry & TOMBSTONE) != 0) {
-        subtractTombstone(base, entry, Orders.getNode(base, getOrder(entry)));
+        PriceTotals.setCountedQuantity(base, Orders.getNode(base, getOrder(entry)), 0);
         putLong(base, item + REMOVALS, entry | SUBTRACTED);
       }
     }
@@ -146,7 +139,7 @@ final class RemovalLog {
     committedBytes = sizeBytes;
   }
 
-  /** Forgets the entries, which must all be committed and unlinked. */
+  /** Forgets the entries, which must all be committed, and taken by the unlinker. */
   void clearEntries() {
     sizeBytes = 0;
     committedBytes = 0;
@@ -163,15 +156,13 @@ final class RemovalLog {
         invertDayBit(order);
         continue;
       }
-      long delta = PriceTotals.packQuantity(entry >>> 32);
       if (Orders.getQuantity(base, order) == 0) {
         FirmTable.addToOrderCount(base, FirmTable.getRecord(Orders.getOwner(base, order)), 1);
         restoredCount++;
-        delta += PriceTotals.ONE_ORDER;
       }
       addToInt(base, order + QUANTITY, (int) (entry >>> 32));
       if ((entry & (TOMBSTONE | SUBTRACTED)) != TOMBSTONE) {
-        addToTotalIfQueued(order, delta);
+        updateTotalIfQueued(order);
       }
     }
     subtractedBytes = Math.min(subtractedBytes, sizeBytes);
@@ -194,9 +185,10 @@ final class RemovalLog {
     putShort(base, order + OWNER, Orders.getOwner(base, order) ^ DAY_BIT);
   }
 
-  private void addToTotalIfQueued(long order, long delta) {
+  private void updateTotalIfQueued(long order) {
     if (Orders.isQueued(base, order)) {
-      PriceTotals.addToNodeLeaf(base, Orders.getNode(base, order), delta);
+      long node = Orders.getNode(base, order);
+      PriceTotals.setCountedQuantity(base, node, Orders.getQuantity(base, order));
     }
   }
 }
