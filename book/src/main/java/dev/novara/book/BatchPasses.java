@@ -19,12 +19,14 @@ import static dev.novara.book.Layout.KEY;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
+import static dev.novara.book.Layout.RANK;
 import static dev.novara.book.Layout.REMOVE_LIST;
 import static dev.novara.book.Layout.REPLACE_BYTES;
 import static dev.novara.book.Layout.REPLACE_LIST;
 import static dev.novara.book.Layout.SELL_BIT;
 import static dev.novara.book.Layout.SIDE_INTERVALS;
 import static dev.novara.book.Layout.SIDE_SHIFT;
+import static dev.novara.book.Layout.TABLE;
 import static dev.novara.book.Layout.TARGETS;
 import static dev.novara.book.Layout.TARGET_KEYS;
 
@@ -68,11 +70,12 @@ final class BatchPasses {
     return ~hitBits;
   }
 
-  /** Loads the price of each target, which can be in its node, and returns the sum of the loads. */
+  /** Loads the node of each target in the table, and returns the sum of the loads. */
   static int runTargetNodePass(long base, long endItem) {
     int sum = 0;
     for (long item = 0; item != endItem; item += ITEM_BYTES) {
-      sum += Orders.getPrice(base, getUnsignedInt(base, item + TARGETS));
+      long target = Math.max(getUnsignedInt(base, item + TARGETS), TABLE);
+      sum += getInt(base, Orders.getNode(base, target) + RANK);
     }
     return sum;
   }

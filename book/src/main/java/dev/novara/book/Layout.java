@@ -24,7 +24,7 @@ final class Layout {
   /** The firm and the four bits below. It is 0 in a free record of the table. */
   static final int OWNER = 12;
 
-  /** Nursery: the next index entry. Table: 1 if the record is not in its home bucket. */
+  /** Nursery: the next index entry. Table: bit 0 if displaced, and the bucket's overflow count. */
   static final int CHAIN = 14;
 
   static final int FIRM_MASK = Limits.MAX_FIRMS - 1;
@@ -40,8 +40,8 @@ final class Layout {
 
   static final int QUEUED_BIT = 1 << QUEUED_SHIFT;
 
-  // Node of a queued order. A leaf and a firm's links start with the same pair.
-  static final int NODE_BYTES = 32;
+  // Node, in an array parallel to the records. A leaf and a firm's links start with the same pair.
+  static final int NODE_BYTES = 24;
   static final int PREVIOUS = 0;
   static final int NEXT = 4;
 
@@ -51,12 +51,6 @@ final class Layout {
   static final int LEAF = 12;
   static final int FIRM_LINKS = 16;
 
-  /** The order's record, which changes with its promotion. */
-  static final int ORDER = 24;
-
-  /** What the total of the leaf has of the order. It differs only for a tombstone. */
-  static final int COUNTED_QUANTITY = 28;
-
   /** The null record is all zeros, and has no node. */
   static final long NULL = 0;
 
@@ -64,18 +58,11 @@ final class Layout {
   static final int ID_MULTIPLIER = 64;
   static final int FIRM_MULTIPLIER = 72;
 
-  /** The top of the stack of {@link NodePool}. */
-  static final int FREE_NODE_TOP = 80;
+  /** The signed 64-bit offset to which 1.5 times an order's reference is added to get its node. */
+  static final int NODE_ORIGIN = 80;
 
   static final int BUCKET_COUNT = 56;
-  static final int SPLIT_BYTES = 184;
-
-  /** A leaf with several prices and more orders than this is listed for a split. */
-  static final int SPLIT_LIMIT = 188;
-
-  /** 1 if the trie has too many pages for the caches. */
-  static final int IS_WIDE = 84;
-
+  static final int UNCACHED_BYTES = 184;
   static final int DECODED_END_STEP = 88;
   static final int PAGE_HEADERS = 92;
   static final int DIRTY_HEAD = 96;
@@ -99,27 +86,21 @@ final class Layout {
   /** For each side: the word of {@link BestOrders}. */
   static final int BEST_ORDERS = TAKER_INTERVAL + INTERVAL_BYTES;
 
-  /** For each side: the word of {@link MakerPrefetcher}. */
-  static final int OLD_MAKERS = 192;
-
-  /** For each side: the quantity of all its leaves. */
-  static final int QUEUED_QUANTITIES = OLD_MAKERS + 16;
-
   /** The bits of {@link GeneralSteps}. */
-  static final int GENERAL_STEPS = QUEUED_QUANTITIES + 16;
+  static final int GENERAL_STEPS = 192;
 
-  static final int FIRMS = GENERAL_STEPS + 160;
+  static final int FIRMS = GENERAL_STEPS + 192;
 
-  /** Direct-mapped pairs of a rank without its last digit, and the page of those 16 prices. */
-  static final int PAGE_CACHE = FIRMS + Limits.MAX_FIRMS * FirmTable.BYTES_PER_FIRM;
+  /** Direct-mapped pairs of a rank and its single-price leaf. */
+  static final int LEAF_CACHE = FIRMS + Limits.MAX_FIRMS * FirmTable.BYTES_PER_FIRM;
 
-  static final int PAGE_CACHE_ENTRIES = 1 << 14;
+  static final int LEAF_CACHE_ENTRIES = 1 << 15;
 
   /** 16-bit entries: the offset in the nursery of the chain's newest order, divided by 8. */
-  static final int NURSERY_INDEX = PAGE_CACHE + PAGE_CACHE_ENTRIES * Long.BYTES;
+  static final int NURSERY_INDEX = LEAF_CACHE + LEAF_CACHE_ENTRIES * Long.BYTES;
 
-  static final int NURSERY_INDEX_BITS = Integer.getInteger("nur", 14) + 1;
-  static final int NURSERY_ORDERS = 1 << Integer.getInteger("nur", 14);
+  static final int NURSERY_INDEX_BITS = 15;
+  static final int NURSERY_ORDERS = 1 << 14;
 
   /** The trie's permanent pages. */
   static final int DIRECTORY = (NURSERY_INDEX + (Short.BYTES << NURSERY_INDEX_BITS) + 255) & -256;
@@ -145,26 +126,19 @@ final class Layout {
   /** The batch's new orders with a price between the horizons, 32 bits each. */
   static final int NEAR_LIST = TARGET_KEYS + LIST_BYTES;
 
-  private static final int CHUNK_LIST_BYTES = Maintenance.CHUNK_ITEMS * ITEM_BYTES + 64;
+  /** Pairs of a node and its trie entry, for ranks that are not in the leaf cache. */
+  static final int UNCACHED_LIST = NEAR_LIST + LIST_BYTES;
 
-  /** The live orders of a nursery scan. */
-  static final int SURVIVOR_LIST = NEAR_LIST + LIST_BYTES;
+  /** Pairs of a live order of a nursery scan, and its bucket. */
+  static final int SURVIVOR_LIST = UNCACHED_LIST + LIST_BYTES;
 
-  /** The tombstones among a chunk of the removal log. */
-  static final int TOMBSTONES = SURVIVOR_LIST + CHUNK_LIST_BYTES;
+  /** The entries of the removal log whose nodes are unlinked next. */
+  static final int TOMBSTONES = SURVIVOR_LIST + LIST_BYTES;
 
-  // The stages of TombstoneUnlinker and OrderPromoter.
-  static final int UNLINK_NODE_STAGE = TOMBSTONES + CHUNK_LIST_BYTES;
-  static final int UNLINK_NEIGHBOR_STAGE = UNLINK_NODE_STAGE + CHUNK_LIST_BYTES;
-  static final int PROMOTION_HOME_STAGE = UNLINK_NEIGHBOR_STAGE + CHUNK_LIST_BYTES;
-  static final int PROMOTION_LEAVES = PROMOTION_HOME_STAGE + CHUNK_LIST_BYTES;
-  static final int PROMOTION_OVERFLOW_STAGE = PROMOTION_LEAVES + CHUNK_LIST_BYTES;
-
-  /** The 64 results of {@link RangeTotals}. */
-  static final int KEY_TOTALS = PROMOTION_OVERFLOW_STAGE + CHUNK_LIST_BYTES;
+  static final int OLD_TOMBSTONES = TOMBSTONES + LIST_BYTES;
 
   /** References whose lines the prefetch pass loads. */
-  static final int PREFETCH_LIST = KEY_TOTALS + Long.SIZE * Long.BYTES;
+  static final int PREFETCH_LIST = OLD_TOMBSTONES + LIST_BYTES;
 
   /** The 32-bit ranks whose leaves are split next: at most the nursery and two reverted batches. */
   static final int SPLIT_LIST = PREFETCH_LIST + 2 * LIST_BYTES;
@@ -178,7 +152,7 @@ final class Layout {
   /** The ring of {@link PriceTotals}. */
   static final int DIRTY_RING = REMOVALS + MAX_BATCH_CHANGES * ITEM_BYTES + LIST_BYTES;
 
-  /** For each order of the nursery: its price until it is queued, and then its node. */
+  /** The price of each order of the nursery, which has it before it needs a node. */
   static final int NURSERY_PRICES = DIRTY_RING + PriceTotals.RING_BYTES;
 
   static final int NURSERY = (NURSERY_PRICES + NURSERY_ORDERS * Integer.BYTES + 255) & -256;
@@ -188,7 +162,7 @@ final class Layout {
   final long firstDynamicPage;
   final long pagesEnd;
   final long firstNode;
-  final long nodesEnd;
+  final long nodeOrigin;
   final long sizeBytes;
 
   Layout(int capacity) {
@@ -197,7 +171,7 @@ final class Layout {
     pagesEnd = firstDynamicPage + PricePages.getMaxPageCount(capacity) * PriceTrie.PAGE_BYTES;
     long headerBytes = pagesEnd / PriceTrie.PAGE_BYTES * PriceTrie.HEADER_BYTES;
     firstNode = BitUtil.align(pagesEnd + headerBytes, 64);
-    nodesEnd = firstNode + NodePool.countNodes(capacity) * NODE_BYTES;
-    sizeBytes = nodesEnd + NodePool.countNodes(capacity) * Integer.BYTES;
+    nodeOrigin = firstNode - NURSERY / ORDER_BYTES * NODE_BYTES;
+    sizeBytes = nodeOrigin + tableEnd / ORDER_BYTES * NODE_BYTES;
   }
 }

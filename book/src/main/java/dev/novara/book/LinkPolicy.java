@@ -9,7 +9,7 @@ import static dev.novara.book.Layout.RANK;
 /**
  * Decides in each commit how much of the backlog of {@link OrderLinker} is linked, and moves its
  * horizons. A step that needs a long backlog is refused or loses its round. So a backlog grows only
- * while the caller has no idle time, and not soon after such a step.
+ * under load and at the start of a burst, and not soon after such a step.
  */
 final class LinkPolicy {
   /**
@@ -32,13 +32,16 @@ final class LinkPolicy {
       int horizonLeaves,
       int roundBacklogOrders,
       int extensionOrders) {
-    static final Parameters DEFAULT = new Parameters(1, 1 << 20, 1024, 256, 128, 384);
+    static final Parameters DEFAULT = new Parameters(3, 1 << 20, 1024, 256, 128, 384);
   }
 
   /** A commit that reduces the backlog links this many records, and a multiple of its own. */
   private static final int CATCH_UP_BYTES = 16 * ORDER_BYTES;
 
   private static final int CATCH_UP_FACTOR = 4;
+
+  /** So many steps of a burst leave their links to the idle time after it. */
+  private static final int BURST_STEPS = 256;
 
   /** A review visits at most this many leaves in one commit. */
   private static final int LEAVES_PER_COMMIT = 12;
@@ -60,6 +63,7 @@ final class LinkPolicy {
   private final Parameters parameters;
 
   private int demandCount;
+  private int remainingBurstSteps;
   private long eagerEndPosition;
   private int unreviewedStepCount;
   private int previousWorkUnits;
@@ -100,6 +104,11 @@ final class LinkPolicy {
     return (long) parameters.roundBacklogOrders() * ORDER_BYTES;
   }
 
+  /** Takes the next steps for a burst, whose links would miss the caches. */
+  void expectBurst() {
+    remainingBurstSteps = BURST_STEPS;
+  }
+
   /**
    * Follows the commit of {@code stepCount} steps with {@code orderBytes} of new records, after
    * which the matcher has counted {@code workUnits}.
@@ -111,7 +120,10 @@ final class LinkPolicy {
       demandCount = linker.getDemandCount();
       eagerEndPosition = position + (long) parameters.eagerOrderCount() * ORDER_BYTES;
     }
-    if (stepCount < parameters.minLazySteps() || position < eagerEndPosition) {
+    remainingBurstSteps = Math.max(remainingBurstSteps - stepCount, 0);
+    boolean hasSpareTime =
+        stepCount < parameters.minLazySteps() && (stepCount == 0 || remainingBurstSteps == 0);
+    if (hasSpareTime || position < eagerEndPosition) {
       linker.linkBacklog(CATCH_UP_BYTES + CATCH_UP_FACTOR * orderBytes);
     }
     linker.queueNearOrders();
@@ -151,10 +163,10 @@ final class LinkPolicy {
       reviewedQuantity += PriceTotals.getQuantity(base, leaf);
       reviewedLeafCount++;
       if (reviewedQuantity >= fullQuantity / 2 || reviewedLeafCount >= leafCount / 2) {
-        halfRank = halfRank != NO_RANK ? halfRank : getRankOfLeaf(leaf, count);
+        halfRank = Math.min(halfRank, reviewRank);
       }
       if (reviewedQuantity >= fullQuantity || reviewedLeafCount >= leafCount) {
-        finishReview(getRankOfLeaf(leaf, count));
+        finishReview(reviewRank);
         return;
       }
       leaf = PriceTrie.findNextLeaf(base, leaf);
@@ -162,13 +174,8 @@ final class LinkPolicy {
         finishReview(PriceTrie.getWorstRank(reviewedSide));
         return;
       }
+      reviewRank = getUnsignedInt(base, getUnsignedInt(base, leaf + NEXT) + RANK);
     }
-    reviewRank = getRankOfLeaf(leaf, LEAVES_PER_COMMIT);
-  }
-
-  /** Reads a node, which misses the caches. Only the first leaf of a commit can be empty. */
-  private long getRankOfLeaf(long leaf, int index) {
-    return index == 0 ? reviewRank : getUnsignedInt(base, getUnsignedInt(base, leaf + NEXT) + RANK);
   }
 
   /** Moves the horizon to {@code rank}, starts an extension to it, or leaves the horizon. */

@@ -21,9 +21,6 @@ final class Matcher {
   /** Units of work in one call. A unit is one fill or cancellation, about 25 ns in cache. */
   static final int WORK_BUDGET = 16;
 
-  /** What {@link #getWorkUnits} counts for a fill check that has read no total. */
-  private static final int CERTAIN_KILL_UNITS = 2;
-
   private enum Phase {
     IDLE,
 
@@ -44,7 +41,6 @@ final class Matcher {
   private final PriceBand band;
   private final OrderSearch search;
   private final OrderLinker linker;
-  private final TombstoneUnlinker unlinker;
   private final OrderStore store;
   private final int capacity;
   private final FillCheck fillCheck;
@@ -82,20 +78,18 @@ final class Matcher {
       long base,
       OrderSearch search,
       OrderLinker linker,
-      TombstoneUnlinker unlinker,
       OrderStore store,
       int capacity,
       EventBatch events,
       PriceBand band) {
     this.search = search;
     this.linker = linker;
-    this.unlinker = unlinker;
     this.store = store;
     this.capacity = capacity;
     this.events = events;
     this.base = base;
     this.band = band;
-    fillCheck = new FillCheck(base, search, new RangeTotals(base));
+    fillCheck = new FillCheck(search, new RangeTotals(base));
   }
 
   boolean isPending() {
@@ -145,7 +139,11 @@ final class Matcher {
       return ResultCode.WOULD_CROSS;
     }
     if (type == OrderType.FOK) {
-      return startFillCheck(maker, preventsSelfTrade);
+      if (!linker.tryPrepareFillCheck(maxMakerRank, preventsSelfTrade)) {
+        return suspend(Phase.REFUSED);
+      }
+      fillCheck.start(firm, maxMakerRank, quantity, preventsSelfTrade, maker);
+      return checkFill();
     }
     return trade(maker, WORK_BUDGET);
   }
@@ -218,24 +216,6 @@ final class Matcher {
     return maker == NULL ? finishOrder() : trade(maker, budget);
   }
 
-  private int startFillCheck(long maker, boolean preventsSelfTrade) {
-    fillCheck.start(firm, maxMakerRank, remainingQuantity, preventsSelfTrade, maker);
-    if (preventsSelfTrade || linker.isBeyondHorizon(maxMakerRank)) {
-      if (!linker.tryDemandBacklog()) {
-        return suspend(Phase.REFUSED);
-      }
-      long unqueuedSum = linker.sumUnqueuedOrders(side ^ OrderFlags.SELL);
-      if (fillCheck.isKilledWithin(WORK_BUDGET, (char) unqueuedSum, unqueuedSum >>> Short.SIZE)) {
-        workUnits += CERTAIN_KILL_UNITS;
-        return ResultCode.ACCEPTED;
-      }
-      linker.linkAllOrders();
-      fillCheck.start(firm, maxMakerRank, remainingQuantity, preventsSelfTrade, maker);
-    }
-    unlinker.subtractTombstones();
-    return checkFill();
-  }
-
   private int checkFill() {
     int budget = WORK_BUDGET;
     while (fillCheck.getVerdict() == FillCheck.Verdict.UNDECIDED) {
@@ -273,7 +253,6 @@ final class Matcher {
           return ResultCode.FILLED;
         }
       }
-      MakerPrefetcher.recordMaker(base, maker, node, rank);
       long next = OrderSearch.findNextAtPrice(base, node);
       maker =
           next != NULL

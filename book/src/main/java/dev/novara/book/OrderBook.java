@@ -50,8 +50,6 @@ public final class OrderBook implements AutoCloseable {
   private final OrderSearch search;
   private final Nursery nursery;
   private final RemovalLog removals;
-  private final Prefetcher prefetcher;
-  private final TombstoneUnlinker unlinker;
   private final OrderLinker linker;
   private final LinkPolicy linkPolicy;
   private final Maintenance maintenance;
@@ -67,10 +65,6 @@ public final class OrderBook implements AutoCloseable {
   private final EventBatch stepEvents = new EventBatch(MAX_EVENTS_PER_CALL);
 
   private boolean isReportingSteps;
-
-  /** Whether the last call of {@link #commit} had no step. */
-  private boolean wasIdle;
-
   private long committedStep;
   private int appliedCount;
 
@@ -100,23 +94,22 @@ public final class OrderBook implements AutoCloseable {
     records = new StepRecords(base);
     batchEvents = new EventBatch(getMaxEventsPerRound(settings));
     pages = new PricePages(base, layout, capacity);
-    prefetcher = new Prefetcher(base);
+    var prefetcher = new Prefetcher(base);
     search = new OrderSearch(base);
     warmer = new YoungMemoryWarmer(base, search);
     nursery = new Nursery(base);
     removals = new RemovalLog(base);
-    unlinker = new TombstoneUnlinker(base, removals, prefetcher);
     linker = new OrderLinker(base, nursery, removals, search, pages, prefetcher);
-    maintenance = new Maintenance(base, layout, nursery, removals, unlinker, linker, pages, prefetcher);
     linkPolicy = new LinkPolicy(base, nursery, linker, linkParameters);
+    maintenance = new Maintenance(base, nursery, removals, linker, pages, prefetcher);
     passiveLimits = new PassiveLimits(base, controls);
     store = new OrderStore(base, nursery, removals, passiveLimits);
-    matcher = new Matcher(base, search, linker, unlinker, store, capacity, batchEvents, controls.getBand());
+    matcher = new Matcher(base, search, linker, store, capacity, batchEvents, controls.getBand());
     var rules = new StepRules(base, search, linker, store, matcher, controls, passiveLimits);
     batch =
         new Batch(
             base, nursery, removals, store, linker, passiveLimits, rules, matcher, prefetcher);
-    var loader = new OrderLoader(base, controls, search, store, pages, passiveLimits, prefetcher);
+    var loader = new OrderLoader(base, controls, search, store, linker, pages, passiveLimits);
     snapshot = new BookSnapshot(base, settings, controls, store, loader);
     // This also touches every page, so that no step takes a page fault.
     memory.clear(Layout.OPERATIONS, layout.sizeBytes);
@@ -274,12 +267,11 @@ public final class OrderBook implements AutoCloseable {
   public void commit() {
     boolean isIdle = appliedCount == 0;
     commitSteps(appliedCount);
-    // After a quiet spell, the next steps are a burst. See journal/race-after-idle.md. A steady
-    // load has single pauses, and would then get its maintenance in lumps.
-    if (isIdle && wasIdle) {
+    // The caller has nothing to do, so its next steps are a burst. See journal/race-after-idle.md.
+    if (isIdle) {
+      linkPolicy.expectBurst();
       maintenance.expectBurst();
     }
-    wasIdle = isIdle;
   }
 
   /** {@code stepCount} paces the maintenance, for which a part of a long order counts as one. */
@@ -374,15 +366,6 @@ public final class OrderBook implements AutoCloseable {
     return committedStep + appliedCount;
   }
 
-  /**
-   * Loads up to {@code maxLineCount} of the lines that a later commit needs. A caller that waits for
-   * cache misses of its own gets these for a fraction of their cost. It changes no result.
-   */
-  public void prefetchMaintenance(int maxLineCount) {
-    maintenance.loadNextMakers();
-    prefetcher.loadLines(maxLineCount);
-  }
-
   /** Loads a few of the lines that the next requests probably need. It changes nothing. */
   public void warmCaches() {
     warmer.loadNextLines(nursery.getCommittedPosition());
@@ -474,9 +457,9 @@ public final class OrderBook implements AutoCloseable {
       encoder.writeAllParts();
       return encoder;
     }
-    var copy = new BookMemory(layout.nodesEnd);
+    var copy = new BookMemory(layout.sizeBytes);
     copy.copyRange(memory, 0, pages.getTouchedEnd());
-    copy.copyRange(memory, layout.pagesEnd, layout.nodesEnd);
+    copy.copyRange(memory, layout.pagesEnd, layout.sizeBytes);
     long copyBase = copy.getBaseAddress();
     OrderSearch copySearch = new OrderSearch(copyBase);
     return new SnapshotEncoder(copyBase, copySearch, firms, output, copy);
@@ -509,9 +492,9 @@ public final class OrderBook implements AutoCloseable {
     // Pages and nodes are written before they are read.
     memory.clear(Layout.NURSERY, layout.firstDynamicPage);
     memory.clear(layout.pagesEnd, layout.firstNode);
+    BookMemory.putLong(base, Layout.NODE_ORIGIN, layout.nodeOrigin);
     FirmTable.initialize(base, settings.firmCount());
     OrderTable.initialize(base, settings.bookCapacity());
-    NodePool.initialize(base, layout);
     pages.initialize();
     Orders.chooseMultipliers(base, hashSeed);
     BatchDecoder.initializeTable(base);
@@ -519,7 +502,6 @@ public final class OrderBook implements AutoCloseable {
     nursery.initialize();
     removals.clearEntries();
     linker.initialize();
-    maintenance.initialize();
     linkPolicy.initialize();
     controls.reset();
     matcher.abort();
@@ -560,7 +542,7 @@ public final class OrderBook implements AutoCloseable {
   /** Prepares a traversal of all orders or totals. */
   private void linkAllOrders() {
     linker.linkAllOrders();
-    unlinker.subtractTombstones();
+    removals.subtractTombstones();
   }
 
   private int[] writeSnapshotHeader(OutputStream output) throws IOException {

@@ -1,23 +1,26 @@
 package dev.novara.book;
 
 import static dev.novara.book.BookMemory.getInt;
+import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
 import static dev.novara.book.Layout.FIRM_LINKS;
 import static dev.novara.book.Layout.ITEM_BYTES;
+import static dev.novara.book.Layout.KEY;
 import static dev.novara.book.Layout.LISTED_BIT;
 import static dev.novara.book.Layout.NEAR_LIST;
 import static dev.novara.book.Layout.NULL;
-import static dev.novara.book.Layout.ORDER;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
 import static dev.novara.book.Layout.PREVIOUS;
+import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.QUEUED_BIT;
 import static dev.novara.book.Layout.RANK;
-import static dev.novara.book.Layout.SIDE_SHIFT;
 import static dev.novara.book.Layout.SURVIVOR_LIST;
+import static dev.novara.book.Layout.UNCACHED_BYTES;
+import static dev.novara.book.Layout.UNCACHED_LIST;
 import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
@@ -34,9 +37,6 @@ import static dev.novara.protocol.OrderFlags.SELL;
 final class OrderLinker {
   private static final long END_OF_LIST = 0xFFFF_FFFFL;
   private static final long MIN_SCAN_INTERVAL_BYTES = 4096 * ORDER_BYTES;
-
-  /** The misses of fewer orders overlap without a prefetch. */
-  private static final int MIN_PREFETCH_BYTES = 4 * ITEM_BYTES;
 
   private final long base;
   private final Nursery nursery;
@@ -80,29 +80,12 @@ final class OrderLinker {
     this.prefetcher = prefetcher;
   }
 
-  /** Takes the node of a queued order out of its total and its lists, and frees it. */
-  static void removeNode(long base, long node) {
-    PriceTotals.setCountedQuantity(base, node, 0);
-    Orders.removeLinks(base, node + FIRM_LINKS);
-    PriceTrie.unlinkNode(base, node);
-    NodePool.freeNode(base, node);
-  }
-
-  /** Returns a new node for {@code order}, which is the last of its queue. */
-  static long queueNode(long base, long order, long rank, int quantity) {
-    long node = NodePool.allocateNode(base);
-    putInt(base, node + RANK, rank);
-    // Until it is listed, the node is a list of its own.
-    putLong(base, node + FIRM_LINKS, (node + FIRM_LINKS) * 0x1_0000_0001L);
-    putLong(base, node + ORDER, order | (long) quantity << 32);
-    long cachedLeaf = PriceTrie.findCachedLeaf(base, rank);
-    long leaf = cachedLeaf != NULL ? cachedLeaf : PriceTrie.descendToLeaf(base, rank);
-    PriceTotals.addToLeaf(base, leaf, rank, PriceTotals.packOrder(quantity));
-    PriceTrie.appendNode(base, node, leaf);
-    if (cachedLeaf == NULL) {
-      PricePages.recordAppend(base, leaf, rank);
+  /** Removes the node of a queued order from its lists. Its total is the caller's. */
+  static void unlinkNode(long base, long order, long node) {
+    if ((Orders.getOwner(base, order) & LISTED_BIT) != 0) {
+      Orders.removeLinks(base, node + FIRM_LINKS);
     }
-    return node;
+    PriceTrie.unlinkNode(base, node);
   }
 
   void initialize() {
@@ -165,6 +148,7 @@ final class OrderLinker {
     for (long endPosition; position < extensionPosition; position = endPosition) {
       endPosition = Nursery.getScanEnd(position, extensionPosition);
       runExtensionPass(base, Nursery.runSurvivorPass(base, position, endPosition), rank);
+      finishQueueing();
     }
     return extensionPosition == getBacklogEnd();
   }
@@ -209,23 +193,24 @@ final class OrderLinker {
   void queueNearOrders() {
     if (getUnsignedInt(base, nearOffset + NEAR_LIST) < nursery.getStepOrder()) {
       nearOffset = runNearPass(base, nearOffset, nursery.getStepOrder());
+      finishQueueing();
     }
   }
 
-  /** Returns whether the queues of a side can lack an order up to {@code maxRank}. */
-  boolean isBeyondHorizon(long maxRank) {
-    return maxRank > getHorizon((int) (maxRank >>> 31));
-  }
-
-  /** Records that a step needs the backlog, and returns false if that is too long for its batch. */
-  boolean tryDemandBacklog() {
-    demandCount++;
-    return !isBacklogTooLong();
-  }
-
-  /** See {@link Nursery#runUnqueuedPass}. */
-  long sumUnqueuedOrders(int side) {
-    return Nursery.runUnqueuedPass(base, linkPosition, getBacklogEnd(), (long) side << SIDE_SHIFT);
+  /**
+   * Makes the queues and totals of a side complete up to {@code maxRank}, and the firms' lists if
+   * {@code needsFirmLists}. Returns false instead if that needs a backlog which is too long.
+   */
+  boolean tryPrepareFillCheck(long maxRank, boolean needsFirmLists) {
+    if (needsFirmLists || maxRank > getHorizon((int) (maxRank >>> 31))) {
+      if (isBacklogTooLong()) {
+        demandCount++;
+        return false;
+      }
+      requireAllLinks();
+    }
+    removals.subtractTombstones();
+    return true;
   }
 
   /** Returns the backlog's start for a mass cancel. Frequent scans cost more than links. */
@@ -251,6 +236,7 @@ final class OrderLinker {
       // The orders that a rollback would restore need their links too.
       long removalBytes = removals.getSizeBytes();
       int unused = removals.revertEntries();
+      removals.subtractTombstones();
       while (linkPosition < committedEnd) {
         linkChunk(committedEnd);
         pages.reshapePages();
@@ -268,9 +254,17 @@ final class OrderLinker {
     }
   }
 
-  /** Follows the promotion of the orders before {@code endPosition}, which has linked them. */
-  void recordLinks(long endPosition) {
+  /** Moves the listed survivors into the table. They lay before {@code endPosition}. */
+  void promoteOrders(long survivorBytes, long endPosition) {
+    runPromotionPass(base, survivorBytes);
+    finishQueueing();
     linkPosition = Math.max(linkPosition, endPosition);
+  }
+
+  /** Queues an order of a snapshot. */
+  void queueOrder(long order, long rank, int quantity) {
+    queueNode(base, Orders.getNode(base, order), rank, quantity);
+    finishQueueing();
   }
 
   private long getRank(int side, long order) {
@@ -292,14 +286,8 @@ final class OrderLinker {
 
   private void linkChunk(long maxEndPosition) {
     long endPosition = Nursery.getScanEnd(linkPosition, maxEndPosition);
-    long sizeBytes = Nursery.runSurvivorPass(base, linkPosition, endPosition);
-    if (sizeBytes >= MIN_PREFETCH_BYTES && PricePages.isWide(base)) {
-      runLeafPass(base, sizeBytes, prefetcher.reserveEntries(sizeBytes / 2), SURVIVOR_LIST);
-      prefetcher.loadLines();
-      runTailPass(base, SURVIVOR_LIST, sizeBytes, prefetcher.reserveEntries(sizeBytes / 2));
-      prefetcher.loadLines();
-    }
-    runLinkPass(base, sizeBytes);
+    runLinkPass(base, Nursery.runSurvivorPass(base, linkPosition, endPosition));
+    finishQueueing();
     linkPosition = endPosition;
   }
 
@@ -329,46 +317,106 @@ final class OrderLinker {
     }
   }
 
-  /** Returns the leaf that a nursery order would get, or NULL if it has one. */
-  static long findLeafIfUnqueued(long base, long order) {
-    long owner = Orders.getOwner(base, order);
-    return owner < QUEUED_BIT
-        ? PriceTrie.findLeaf(base, Orders.getNurseryRank(base, order, owner))
-        : NULL;
-  }
-
-  /** Notes and lists each survivor's leaf. */
-  static void runLeafPass(long base, long sizeBytes, long entry, long list) {
-    for (long item = base; item != base + sizeBytes; item += ITEM_BYTES, entry += Integer.BYTES) {
-      long leaf = findLeafIfUnqueued(base, getUnsignedInt(item, SURVIVOR_LIST));
-      putInt(item + list, 4, leaf);
-      putInt(entry, 0, leaf);
-    }
-  }
-
-  /** Lists the newest node of each survivor's leaf. */
-  static void runTailPass(long base, long list, long sizeBytes, long entry) {
-    for (long item = base; item != base + sizeBytes; item += ITEM_BYTES, entry += Integer.BYTES) {
-      putInt(entry, 0, getInt(base, getUnsignedInt(item + list, 4) + PREVIOUS));
-    }
-  }
-
-  private static void runLinkPass(long base, long sizeBytes) {
-    for (long item = base; item != base + sizeBytes; item += ITEM_BYTES) {
+  private static void runLinkPass(long base, long survivorBytes) {
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
       long order = getUnsignedInt(item, SURVIVOR_LIST);
       long owner = Orders.getOwner(base, order);
       putShort(base, order + OWNER, owner | LISTED_BIT | QUEUED_BIT);
+      FirmTable.appendNode(base, Orders.getNode(base, order), FirmTable.getRecord(owner));
       if (owner < QUEUED_BIT) {
         queueYoungOrder(base, order, owner, Orders.getQuantity(base, order));
       }
-      long node = getUnsignedInt(base, Orders.getNurseryPriceField(order));
-      FirmTable.appendNode(base, node, FirmTable.getRecord(owner));
+    }
+  }
+
+  /** A survivor that is not queued is far, so it is no side's best order. */
+  private static void runPromotionPass(long base, long survivorBytes) {
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      long source = getUnsignedInt(item, SURVIVOR_LIST);
+      long bucket = getUnsignedInt(item, SURVIVOR_LIST + 4);
+      long owner = Orders.getOwner(base, source);
+      int quantity = Orders.getQuantity(base, source);
+      long order = OrderTable.addOrder(base, bucket, getLong(base, source + KEY), quantity, owner);
+      long node = Orders.getNode(base, order);
+      putLong(base, source + KEY, 0);
+      putInt(base, source + QUANTITY, 0);
+      if ((owner & LISTED_BIT) == 0) {
+        FirmTable.appendNode(base, node, FirmTable.getRecord(owner));
+      } else {
+        Orders.moveLinks(base, Orders.getNode(base, source) + FIRM_LINKS, node + FIRM_LINKS);
+      }
+      if (owner < QUEUED_BIT) {
+        queueNode(base, node, Orders.getNurseryRank(base, source, owner), quantity);
+      } else {
+        long sourceNode = Orders.getNode(base, source);
+        putLong(base, node + RANK, getLong(base, sourceNode + RANK));
+        Orders.moveLinks(base, sourceNode, node);
+      }
     }
   }
 
   private static void queueYoungOrder(long base, long order, long owner, int quantity) {
     long rank = Orders.getNurseryRank(base, order, owner);
     BestOrders.offerOrder(base, order, rank);
-    putInt(base, Orders.getNurseryPriceField(order), queueNode(base, order, rank, quantity));
+    queueNode(base, Orders.getNode(base, order), rank, quantity);
+  }
+
+  /** Appends {@code node} to its leaf if that is cached, and otherwise to the uncached list. */
+  private static void queueNode(long base, long node, long rank, int quantity) {
+    putInt(base, node + RANK, rank);
+    long cached = getLong(base, PriceTrie.getCacheEntry(rank));
+    if ((int) cached == (int) rank) {
+      PriceTotals.addToTotal(base, cached >>> 32, PriceTotals.packOrder(quantity));
+      PriceTrie.appendNode(base, node, cached >>> 32);
+    } else {
+      long item = getLong(base, UNCACHED_BYTES);
+      putLong(base, item + UNCACHED_LIST, node | PriceTrie.getDirectoryEntry(rank) << 32);
+      putLong(base, UNCACHED_BYTES, item + ITEM_BYTES);
+    }
+  }
+
+  private void finishQueueing() {
+    long uncachedBytes = getLong(base, UNCACHED_BYTES);
+    if (uncachedBytes != 0) {
+      queueUncachedNodes(uncachedBytes);
+      putLong(base, UNCACHED_BYTES, 0);
+    }
+  }
+
+  private void queueUncachedNodes(long endItem) {
+    long base = this.base;
+    while (runDescentPass(base, endItem)) {}
+    prefetcher.consumeSum(runTailPrefetchPass(base, endItem));
+    for (long item = 0; item != endItem; item += ITEM_BYTES) {
+      long node = getUnsignedInt(base, item + UNCACHED_LIST);
+      long leaf = getUnsignedInt(base, item + UNCACHED_LIST + 4);
+      PriceTotals.addToTotal(
+          base, leaf, PriceTotals.packOrder(Orders.getQuantityOfNode(base, node)));
+      PriceTrie.appendNode(base, node, leaf);
+      pages.recordAppend(leaf, getUnsignedInt(base, node + RANK));
+    }
+  }
+
+  /** Descends one trie level for each uncached node, and returns whether any entry changed. */
+  private static boolean runDescentPass(long base, long endItem) {
+    long changes = 0;
+    for (long item = 0; item != endItem; item += ITEM_BYTES) {
+      long rank = getUnsignedInt(base, getUnsignedInt(base, item + UNCACHED_LIST) + RANK);
+      long entry = getUnsignedInt(base, item + UNCACHED_LIST + 4);
+      long child = PriceTrie.descendOnce(base, entry, rank);
+      putInt(base, item + UNCACHED_LIST + 4, child);
+      changes |= child ^ entry;
+    }
+    return changes != 0;
+  }
+
+  /** Loads the newest node of each uncached node's leaf. */
+  private static int runTailPrefetchPass(long base, long endItem) {
+    int sum = 0;
+    for (long item = 0; item != endItem; item += ITEM_BYTES) {
+      long leaf = getUnsignedInt(base, item + UNCACHED_LIST + 4);
+      sum += getInt(base, getUnsignedInt(base, leaf + PREVIOUS));
+    }
+    return sum;
   }
 }

@@ -1,8 +1,11 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookSnapshot.ENCODED_ORDER_BYTES;
 import static dev.novara.book.BookSnapshot.require;
+import static dev.novara.book.Layout.FIRM_LINKS;
 import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.PREFETCH_LIST;
 import static dev.novara.protocol.OrderFlags.DAY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
@@ -13,7 +16,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Loads the orders and the firms' lists of a {@link BookSnapshot} into an empty book. Each group of
- * orders takes one round of cache misses for its buckets, and a group of ids one more for its nodes.
+ * orders takes one round of cache misses for its buckets, and one for its nodes.
  */
 final class OrderLoader {
   private static final int GROUP_ORDERS = 64;
@@ -29,6 +32,7 @@ final class OrderLoader {
   private final VenueControls controls;
   private final OrderSearch search;
   private final OrderStore store;
+  private final OrderLinker linker;
   private final PricePages pages;
   private final PassiveLimits limits;
   private final Prefetcher prefetcher;
@@ -43,16 +47,17 @@ final class OrderLoader {
       VenueControls controls,
       OrderSearch search,
       OrderStore store,
+      OrderLinker linker,
       PricePages pages,
-      PassiveLimits limits,
-      Prefetcher prefetcher) {
+      PassiveLimits limits) {
     this.base = base;
     this.controls = controls;
     this.search = search;
     this.store = store;
+    this.linker = linker;
     this.pages = pages;
     this.limits = limits;
-    this.prefetcher = prefetcher;
+    prefetcher = new Prefetcher(base);
   }
 
   /** Reads ahead, so only {@link #readFirm} may continue with {@code input}. */
@@ -100,13 +105,13 @@ final class OrderLoader {
       require(controls.hasFirm(firm) && id > 0, "an order has a field out of range");
       listBucket(index, firm, id);
     }
-    prefetcher.loadLines();
+    prefetcher.runPrefetchPass((long) count * Integer.BYTES);
   }
 
   private void listBucket(int index, int firm, long id) {
     long key = OrderTable.computeKey(base, firm, id);
     keys[index] = key;
-    prefetcher.addLine(OrderTable.getHomeBucket(base, key));
+    putInt(base, (long) index * Integer.BYTES + PREFETCH_LIST, OrderTable.getHomeBucket(base, key));
   }
 
   private void addOrders(int start, int count) {
@@ -122,7 +127,9 @@ final class OrderLoader {
           OrderTable.addOrder(base, OrderTable.getHomeBucket(base, key), key, quantity, owner);
       store.addToCounts(order, 1);
       orders[index] = order;
+      Prefetcher.writeNode(base, order, (long) index * Long.BYTES);
     }
+    prefetcher.runPrefetchPass((long) count * Long.BYTES);
   }
 
   private void queueOrders(int start, int count) {
@@ -136,8 +143,7 @@ final class OrderLoader {
       require(
           !limits.mayCross(rank) || search.findBestOrder(side ^ SELL) == NULL,
           "a bid crosses an ask");
-      long node = OrderLinker.queueNode(base, order, rank, Orders.getQuantity(base, order));
-      OrderTable.setNode(base, order, node);
+      linker.queueOrder(order, rank, Orders.getQuantity(base, order));
       limits.extendBound(rank);
     }
   }
@@ -145,14 +151,14 @@ final class OrderLoader {
   /** Appends the orders with the first {@code count} keys to the firm's list. */
   private void listOrders(int firm, int count) {
     long base = this.base;
-    prefetcher.loadLines();
+    prefetcher.runPrefetchPass((long) count * Integer.BYTES);
     for (int index = 0; index < count; index++) {
       long order = OrderTable.findOrder(base, firm, keys[index]);
       require(order != NULL, "a firm lists an invalid id");
       orders[index] = Orders.getNode(base, order);
-      prefetcher.addLine(orders[index]);
+      putInt(base, (long) index * Integer.BYTES + PREFETCH_LIST, orders[index] + FIRM_LINKS);
     }
-    prefetcher.loadLines();
+    prefetcher.runPrefetchPass((long) count * Integer.BYTES);
     for (int index = 0; index < count; index++) {
       FirmTable.appendNode(base, orders[index], FirmTable.getRecord(firm));
     }

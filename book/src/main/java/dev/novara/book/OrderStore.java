@@ -95,7 +95,10 @@ final class OrderStore {
   /** Removes a new order that has no entry in the removal log, without an entry. */
   void discardOrder(long order) {
     if (Orders.isQueued(base, order)) {
-      OrderLinker.removeNode(base, Orders.getNode(base, order));
+      long node = Orders.getNode(base, order);
+      PriceTotals.addToNodeLeaf(
+          base, node, -PriceTotals.packOrder(Orders.getQuantity(base, order)));
+      OrderLinker.unlinkNode(base, order, node);
     }
     withdrawOrder(order);
   }

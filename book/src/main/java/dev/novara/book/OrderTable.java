@@ -1,9 +1,9 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.addToInt;
 import static dev.novara.book.BookMemory.countZero;
 import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getLong;
+import static dev.novara.book.BookMemory.getUnsignedByte;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.getUnsignedShort;
 import static dev.novara.book.BookMemory.putInt;
@@ -17,41 +17,35 @@ import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
 import static dev.novara.book.Layout.LISTED_BIT;
 import static dev.novara.book.Layout.NULL;
-import static dev.novara.book.Layout.ORDER;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
+import static dev.novara.book.Layout.PREFETCH_LIST;
 import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.QUEUED_BIT;
 import static dev.novara.book.Layout.QUEUED_SHIFT;
+import static dev.novara.book.Layout.SURVIVOR_LIST;
 import static dev.novara.book.Layout.TABLE;
 import static dev.novara.book.Layout.TARGETS;
 import static dev.novara.book.Layout.TARGET_BUCKETS;
 import static dev.novara.book.Layout.TARGET_KEYS;
 
 /**
- * The old generation: a hash table whose buckets are cache lines. A full bucket overflows into the
- * next and counts those orders, so a record never moves and a deletion leaves no marker.
- *
- * <pre>
- * 0  three order records    48  their nodes    60  the count of the orders that have overflowed
- * </pre>
+ * The old generation: a hash table whose buckets are cache lines of four order records. A full
+ * bucket overflows into the next and counts those orders, so a record never moves and a deletion
+ * leaves no marker.
  */
 final class OrderTable {
   private static final int BUCKET_MULTIPLIER = 0x9E37_79B9;
-  private static final int BUCKET_SLOTS = 3;
-  private static final int BUCKET_BYTES = 64;
-  private static final int NODES = BUCKET_SLOTS * ORDER_BYTES;
-  private static final int OVERFLOW_COUNT = NODES + BUCKET_SLOTS * Integer.BYTES;
+  private static final int BUCKET_SLOTS = 4;
+  private static final int BUCKET_BYTES = BUCKET_SLOTS * ORDER_BYTES;
+  private static final int DISPLACED = 1;
+  private static final int ONE_OVERFLOW = 2;
 
   private OrderTable() {}
 
-  /** All orders can be tombstones while as many others are live. */
+  /** Two slots for each order, so that all can be tombstones while as many others are live. */
   static long countBuckets(int capacity) {
-    return capacity * 3L / 4 + TombstoneUnlinker.MAX_WAITING_COUNT / 2;
-  }
-
-  static long getNodeField(long order) {
-    return (order | NODES) + (order >>> 2 & (NODES >>> 2));
+    return ((long) capacity + Math.min(capacity, OrderBook.MAX_STEPS_PER_ROUND)) / 2 + 1;
   }
 
   static long getSizeBytes(int capacity) {
@@ -70,12 +64,12 @@ final class OrderTable {
   static long findOrder(long base, int firm, long key) {
     long bucket = getHomeBucket(base, key);
     for (long probeCount = getLong(base, BUCKET_COUNT); probeCount != 0; probeCount--) {
-      for (long order = bucket; order != bucket + NODES; order += ORDER_BYTES) {
+      for (long order = bucket; order != bucket + BUCKET_BYTES; order += ORDER_BYTES) {
         if (getLong(base, order + KEY) == key && Orders.isLiveOrderOf(base, order, firm)) {
           return order;
         }
       }
-      if (getInt(base, bucket + OVERFLOW_COUNT) == 0) {
+      if (getUnsignedShort(base, bucket + CHAIN) < ONE_OVERFLOW) {
         break;
       }
       bucket = getNextBucket(base, bucket);
@@ -98,33 +92,53 @@ final class OrderTable {
 
   /**
    * Sets each missed target to a record with its key in the home bucket or second in its nursery
-   * chain, or to NULL. It then loads the next bucket, and returns the sum of those loads.
+   * chain, or to NULL.
    */
-  static int runLookupPass(long base, long lastItem, long missBits) {
-    int sum = 0;
+  static void runLookupPass(long base, long lastItem, long missBits) {
     for (; missBits != 0; missBits &= missBits - 1) {
       long item = lastItem - (long) Long.numberOfTrailingZeros(missBits) * ITEM_BYTES;
       long bucket = getUnsignedInt(base, item + TARGET_BUCKETS);
       long key = getLong(base, item + TARGET_KEYS);
       long slot =
           countZero(getLong(base, bucket + ORDER_BYTES + KEY) ^ key)
-              | countZero(getLong(base, bucket + 2 * ORDER_BYTES + KEY) ^ key) * 2;
+              | countZero(getLong(base, bucket + 2 * ORDER_BYTES + KEY) ^ key) * 2
+              | countZero(getLong(base, bucket + 3 * ORDER_BYTES + KEY) ^ key) * 3;
       long order = bucket + slot * ORDER_BYTES;
       long second = Nursery.getOrder(base, getUnsignedInt(base, item + TARGETS) + CHAIN);
       order += (second - order) & -countZero(getLong(base, second + KEY) ^ key);
-      long hitCount = countZero(getLong(base, order + KEY) ^ key);
-      putInt(base, item + TARGETS, order & -hitCount);
-      sum += getInt(base, bucket + BUCKET_BYTES - hitCount * BUCKET_BYTES);
+      putInt(base, item + TARGETS, order & -countZero(getLong(base, order + KEY) ^ key));
     }
-    return sum;
   }
 
-  /** Returns {@code bucket}, or the line after it if it is full, without a branch. */
-  static long skipIfFull(long base, long bucket) {
-    return bucket + ((findFreeSlot(base, bucket) + 1) >>> 2) * BUCKET_BYTES;
+  /** Notes each survivor's bucket, appends it to the prefetch list, and returns that one's size. */
+  static long runSurvivorListingPass(long base, long survivorBytes, long prefetchBytes) {
+    long bucketCount = getLong(base, BUCKET_COUNT);
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      long order = getUnsignedInt(item, SURVIVOR_LIST);
+      long bucket = computeHomeBucket(getLong(base, order + KEY), bucketCount);
+      putInt(item, SURVIVOR_LIST + 4, bucket);
+      putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
+      prefetchBytes += Integer.BYTES;
+    }
+    return prefetchBytes;
   }
 
-  /** Fills the first free record from the home {@code bucket} on. The caller sets its node. */
+  /**
+   * Appends the node of each survivor's free record to the prefetch list, or the next bucket and
+   * its first node if there is none. Returns the list's size.
+   */
+  static long runFreeNodeListingPass(long base, long survivorBytes, long prefetchBytes) {
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      long bucket = getUnsignedInt(item, SURVIVOR_LIST + 4);
+      long order = bucket + findFreeSlot(base, bucket) * ORDER_BYTES;
+      Prefetcher.writeNode(base, order, prefetchBytes);
+      putInt(base, prefetchBytes + PREFETCH_LIST + 8, order);
+      prefetchBytes += 3 * Integer.BYTES;
+    }
+    return prefetchBytes;
+  }
+
+  /** Fills the first free record from the home {@code bucket} on. The caller links its node. */
   static long addOrder(long base, long bucket, long key, int quantity, long owner) {
     long slot = findFreeSlot(base, bucket);
     long order =
@@ -135,15 +149,10 @@ final class OrderTable {
     return order;
   }
 
-  static void setNode(long base, long order, long node) {
-    putInt(base, getNodeField(order), node);
-    putInt(base, node + ORDER, order);
-  }
-
   /** Frees a dead record. */
   static void freeRecord(long base, long order) {
     putShort(base, order + OWNER, 0);
-    if (getUnsignedShort(base, order + CHAIN) != 0) {
+    if ((getUnsignedByte(base, order + CHAIN) & DISPLACED) != 0) {
       releaseDisplacedRecord(base, order);
     }
   }
@@ -160,28 +169,33 @@ final class OrderTable {
   private static long claimDisplacedRecord(long base, long bucket) {
     long slot;
     do {
-      addToInt(base, bucket + OVERFLOW_COUNT, 1);
+      addToChainField(base, bucket, ONE_OVERFLOW);
       bucket = getNextBucket(base, bucket);
       slot = findFreeSlot(base, bucket);
     } while (slot == BUCKET_SLOTS);
-    putShort(base, bucket + slot * ORDER_BYTES + CHAIN, 1);
+    addToChainField(base, bucket + slot * ORDER_BYTES, DISPLACED);
     return bucket + slot * ORDER_BYTES;
   }
 
   private static void releaseDisplacedRecord(long base, long order) {
     long bucket = getHomeBucket(base, getLong(base, order + KEY));
     for (; bucket != (order & -BUCKET_BYTES); bucket = getNextBucket(base, bucket)) {
-      addToInt(base, bucket + OVERFLOW_COUNT, -1);
+      addToChainField(base, bucket, -ONE_OVERFLOW);
     }
-    putShort(base, order + CHAIN, 0);
+    addToChainField(base, order, -DISPLACED);
   }
 
-  /** Returns the index of the bucket's first free slot, or 3, without a branch. */
+  private static void addToChainField(long base, long order, int delta) {
+    putShort(base, order + CHAIN, getUnsignedShort(base, order + CHAIN) + delta);
+  }
+
+  /** Returns the index of the bucket's first free slot, or 4, without a branch. */
   private static long findFreeSlot(long base, long bucket) {
     long used0 = Orders.getOwner(base, bucket) >>> QUEUED_SHIFT;
     long used1 = used0 & Orders.getOwner(base, bucket + ORDER_BYTES) >>> QUEUED_SHIFT;
     long used2 = used1 & Orders.getOwner(base, bucket + 2 * ORDER_BYTES) >>> QUEUED_SHIFT;
-    return used0 + used1 + used2;
+    long used3 = used2 & Orders.getOwner(base, bucket + 3 * ORDER_BYTES) >>> QUEUED_SHIFT;
+    return used0 + used1 + used2 + used3;
   }
 
   private static long getNextBucket(long base, long bucket) {

@@ -13,15 +13,14 @@ import static dev.novara.book.Layout.ID_MULTIPLIER;
 import static dev.novara.book.Layout.INVERSE_ID_MULTIPLIER;
 import static dev.novara.book.Layout.KEY;
 import static dev.novara.book.Layout.NEXT;
+import static dev.novara.book.Layout.NODE_ORIGIN;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.NURSERY;
 import static dev.novara.book.Layout.NURSERY_PRICES;
-import static dev.novara.book.Layout.ORDER;
 import static dev.novara.book.Layout.OWNER;
 import static dev.novara.book.Layout.PREVIOUS;
 import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.QUEUED_BIT;
-import static dev.novara.book.Layout.QUEUED_SHIFT;
 import static dev.novara.book.Layout.RANK;
 import static dev.novara.book.Layout.SIDE_SHIFT;
 import static dev.novara.book.Layout.TABLE;
@@ -32,6 +31,9 @@ import java.util.SplittableRandom;
 
 /** Reads the fields of order records and their nodes, and edits circular lists of links. */
 final class Orders {
+  /** Three times this is 2^33 + 1. */
+  private static final long INVERSE_OF_THREE = 0xAAAA_AAABL;
+
   private Orders() {}
 
   static void chooseMultipliers(long base, long hashSeed) {
@@ -85,31 +87,24 @@ final class Orders {
     return firm | side << SIDE_SHIFT | dayFlag * (DAY_BIT / OrderFlags.DAY);
   }
 
-  /** Returns the node of an order that is queued. */
   static long getNode(long base, long order) {
-    return getUnsignedInt(base, getNodeField(order));
-  }
-
-  /** Returns the offset of the node of a queued order, or of the price of another. */
-  private static long getNodeField(long order) {
-    long tableField = OrderTable.getNodeField(order);
-    return tableField + ((getNurseryPriceField(order) - tableField) & (order - TABLE) >> 63);
+    return getLong(base, NODE_ORIGIN) + (order >>> 1) * 3;
   }
 
   static long getOrderOfNode(long base, long node) {
-    return getUnsignedInt(base, node + ORDER);
+    return ((node - getLong(base, NODE_ORIGIN)) * INVERSE_OF_THREE) >>> 32;
   }
 
   static int getQuantityOfNode(long base, long node) {
     return getQuantity(base, getOrderOfNode(base, node));
   }
 
-  /** Returns the offset of the price of a nursery order, which its node replaces. */
+  /** Returns the offset of the price of a nursery order. */
   static long getNurseryPriceField(long order) {
     return (order >>> 2) + (NURSERY_PRICES - NURSERY / 4);
   }
 
-  /** Returns the rank of a nursery order that is not queued and has a positive price. */
+  /** Returns the rank of a nursery order whose price is positive. */
   static long getNurseryRank(long base, long order, long owner) {
     long side = owner >>> SIDE_SHIFT & OrderFlags.SELL;
     return PriceTrie.toRank(getUnsignedInt(base, getNurseryPriceField(order)), side);
@@ -122,10 +117,10 @@ final class Orders {
 
   /** Returns the price of any order, without a branch. It is undefined for NULL. */
   static int getPrice(long base, long order) {
-    int field = getInt(base, getNodeField(order));
-    int queuedMask = -((int) getOwner(base, order) >>> QUEUED_SHIFT);
-    int rank = getInt(base, Integer.toUnsignedLong(field & queuedMask) + RANK);
-    return field ^ ((field ^ PriceTrie.toPrice(rank)) & queuedMask);
+    long nodeField = getNode(base, order) + RANK;
+    long nurseryMask = (order - TABLE) >> 63;
+    int value = getInt(base, nodeField + ((getNurseryPriceField(order) - nodeField) & nurseryMask));
+    return value ^ ((value ^ PriceTrie.toPrice(value)) & ~(int) nurseryMask);
   }
 
   /** Returns the price of an order that is queued, or 0 for NULL. */
@@ -147,5 +142,10 @@ final class Orders {
     putInt(base, previous + NEXT, next);
     putInt(base, next + PREVIOUS, previous);
     return previous == next;
+  }
+
+  static void moveLinks(long base, long source, long destination) {
+    long previous = getUnsignedInt(base, source + PREVIOUS);
+    insertLinks(base, destination, previous, getUnsignedInt(base, source + NEXT));
   }
 }

@@ -4,16 +4,13 @@ import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
+import static dev.novara.book.Layout.NODE_BYTES;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.PREFETCH_LIST;
 
 /** Loads the lines of the prefetch list in one round of cache misses. */
 final class Prefetcher {
-  /** The pass loads this many bytes of the list at a time. */
-  private static final int GROUP_BYTES = 32;
-
   private final long base;
-  private long sizeBytes;
 
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -23,52 +20,34 @@ final class Prefetcher {
     this.base = base;
   }
 
+  /** Writes both ends of the order's node, which can span two lines, at an offset of the list. */
+  static void writeNode(long base, long order, long offset) {
+    long node = Orders.getNode(base, order);
+    putInt(base, offset + PREFETCH_LIST, node);
+    putInt(base, offset + PREFETCH_LIST + 4, node + NODE_BYTES - Integer.BYTES);
+  }
+
   /** Uses {@code sum}, the result of other prefetching loads. */
   void consumeSum(int sum) {
     checksum += sum;
   }
 
-  /** Returns the address of the next {@code sizeBytes} of the list, which the caller fills. */
-  long reserveEntries(long sizeBytes) {
-    long address = base + PREFETCH_LIST + this.sizeBytes;
-    this.sizeBytes += sizeBytes;
-    return address;
-  }
-
-  void addLine(long reference) {
-    putInt(reserveEntries(Integer.BYTES), 0, reference);
-  }
-
-  /** Loads and removes all lines. */
-  void loadLines() {
-    loadLines(Integer.MAX_VALUE);
-  }
-
-  /** Loads and removes the last {@code maxCount} lines. */
-  void loadLines(int maxCount) {
-    long endOffset = sizeBytes;
-    if (endOffset != 0 && maxCount != 0) {
-      sizeBytes = Math.max(0, endOffset - (long) maxCount * Integer.BYTES);
-      checksum += runPrefetchPass(base, sizeBytes, endOffset);
-    }
-  }
-
   /** It has few instructions for each line, so that all misses fit in the reorder buffer. */
-  private static int runPrefetchPass(long base, long startOffset, long endOffset) {
-    putLong(base, endOffset + PREFETCH_LIST, NULL);
-    putLong(base, endOffset + PREFETCH_LIST + 8, NULL);
-    putLong(base, endOffset + PREFETCH_LIST + 16, NULL);
-    putLong(base, endOffset + PREFETCH_LIST + 24, NULL);
+  void runPrefetchPass(long prefetchBytes) {
+    long base = this.base;
+    putLong(base, prefetchBytes + PREFETCH_LIST, NULL);
+    putLong(base, prefetchBytes + PREFETCH_LIST + 8, NULL);
+    putLong(base, prefetchBytes + PREFETCH_LIST + 16, NULL);
+    putLong(base, prefetchBytes + PREFETCH_LIST + 24, NULL);
     int sum = 0;
-    long first = base + startOffset + PREFETCH_LIST;
-    long end = first + ((endOffset - startOffset + GROUP_BYTES - 1) & -GROUP_BYTES);
-    for (long pair = first; pair != end; pair += GROUP_BYTES) {
+    long first = base + PREFETCH_LIST;
+    for (long pair = first, end = first + ((prefetchBytes + 31) & -32); pair != end; pair += 32) {
       sum = loadPair(base, pair, sum);
       sum = loadPair(base, pair + 8, sum);
       sum = loadPair(base, pair + 16, sum);
       sum = loadPair(base, pair + 24, sum);
     }
-    return sum;
+    checksum += sum;
   }
 
   private static int loadPair(long base, long pair, int sum) {

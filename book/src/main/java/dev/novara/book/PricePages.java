@@ -1,24 +1,19 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.addToInt;
 import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
-import static dev.novara.book.Layout.COUNTED_QUANTITY;
 import static dev.novara.book.Layout.DIRECTORY;
-import static dev.novara.book.Layout.IS_WIDE;
 import static dev.novara.book.Layout.LEAF;
+import static dev.novara.book.Layout.LEAF_CACHE;
+import static dev.novara.book.Layout.LEAF_CACHE_ENTRIES;
 import static dev.novara.book.Layout.MERGE_CANDIDATE_COUNT;
 import static dev.novara.book.Layout.NEXT;
 import static dev.novara.book.Layout.NULL;
-import static dev.novara.book.Layout.PAGE_CACHE;
-import static dev.novara.book.Layout.PAGE_CACHE_ENTRIES;
 import static dev.novara.book.Layout.PAGE_HEADERS;
 import static dev.novara.book.Layout.PREVIOUS;
 import static dev.novara.book.Layout.RANK;
-import static dev.novara.book.Layout.SPLIT_BYTES;
-import static dev.novara.book.Layout.SPLIT_LIMIT;
 import static dev.novara.book.Layout.SPLIT_LIST;
 import static dev.novara.book.PriceTrie.DIGIT_BITS;
 import static dev.novara.book.PriceTrie.DIRECTORY_SHIFT;
@@ -27,8 +22,8 @@ import static dev.novara.book.PriceTrie.PAGE_BYTES;
 
 /**
  * Splits the full leaves of the {@link PriceTrie} into pages, and merges pages with few orders back
- * into leaves. Neither changes a result. Both count the orders that the totals have, and need
- * a book without an uncommitted removal.
+ * into leaves. Neither changes a result. Both need exact totals in the leaves, and no uncommitted
+ * removal.
  *
  * <p>{@link PriceTotals} lists each page that has few orders. While most of the pool is free they
  * stay, because prices return. From a quarter of the pool on the list is drained faster than pages
@@ -65,6 +60,7 @@ final class PricePages {
   private long unusedPage;
   private long freePage;
   private int usedCount;
+  private long splitBytes;
 
   PricePages(long base, Layout layout, int capacity) {
     maxDirtyCount = PriceTotals.getMaxDirtyCount(capacity);
@@ -73,10 +69,9 @@ final class PricePages {
     spareCount = (int) (countPages(capacity, capacity) / 4);
   }
 
-  /** Returns the size of the pool, which also has room for a batch and the tombstones that wait. */
+  /** Returns the size of the pool, which also has room for the orders of an uncommitted batch. */
   static long getMaxPageCount(int capacity) {
-    long extraCount = OrderBook.MAX_STEPS_PER_ROUND + TombstoneUnlinker.MAX_WAITING_COUNT;
-    return countPages(capacity, capacity + extraCount);
+    return countPages(capacity, (long) capacity + OrderBook.MAX_STEPS_PER_ROUND);
   }
 
   /** Returns the pages that {@code orderCount} orders need in the worst spread of prices. */
@@ -92,10 +87,6 @@ final class PricePages {
     return pageCount;
   }
 
-  static boolean isWide(long base) {
-    return getInt(base, IS_WIDE) != 0;
-  }
-
   static long getRoot(int side) {
     return ROOTS + (long) side * PAGE_BYTES;
   }
@@ -106,7 +97,7 @@ final class PricePages {
     unusedPage = layout.firstDynamicPage;
     freePage = NULL;
     usedCount = 0;
-    putInt(base, SPLIT_LIMIT, getMaxLeafOrders());
+    splitBytes = 0;
     long middleLevel = DIRECTORY + 256 * PAGE_BYTES;
     for (long leaf = DIRECTORY; leaf != middleLevel; leaf += ENTRY_BYTES) {
       PriceTotals.initializeLeaf(base, leaf, false);
@@ -119,8 +110,8 @@ final class PricePages {
       long parent = getRoot(index / 8) + (long) index * ENTRY_BYTES;
       PriceTrie.attachPage(base, parent, ROOT_SHIFT, middleLevel + (long) index * PAGE_BYTES);
     }
-    for (long index = 0; index < PAGE_CACHE_ENTRIES; index++) {
-      putLong(base, PAGE_CACHE + index * Long.BYTES, PriceTrie.NO_RANK);
+    for (long index = 0; index < LEAF_CACHE_ENTRIES; index++) {
+      putLong(base, LEAF_CACHE + index * Long.BYTES, PriceTrie.NO_RANK);
     }
   }
 
@@ -139,12 +130,12 @@ final class PricePages {
   }
 
   /** Caches {@code leaf}, or lists it for a split, after it has got an order with {@code rank}. */
-  static void recordAppend(long base, long leaf, long rank) {
+  void recordAppend(long leaf, long rank) {
     if (PriceTotals.hasSinglePrice(base, leaf)) {
-      PriceTrie.cachePage(base, leaf, rank);
-    } else if (PriceTotals.getOrderCount(base, leaf) > getInt(base, SPLIT_LIMIT)) {
-      putInt(base, SPLIT_LIST + getUnsignedInt(base, SPLIT_BYTES), rank);
-      addToInt(base, SPLIT_BYTES, Integer.BYTES);
+      putLong(base, PriceTrie.getCacheEntry(rank), rank | leaf << 32);
+    } else if (PriceTotals.getOrderCount(base, leaf) > getMaxLeafOrders()) {
+      putInt(base, SPLIT_LIST + splitBytes, rank);
+      splitBytes += Integer.BYTES;
     }
   }
 
@@ -152,21 +143,18 @@ final class PricePages {
   void reshapePages() {
     PriceTotals.runFlushPass(base, maxDirtyCount);
     reclaimPages();
-    for (long offset = 0; offset != getInt(base, SPLIT_BYTES); offset += Integer.BYTES) {
+    for (long offset = 0; offset != splitBytes; offset += Integer.BYTES) {
       splitLeaves(getUnsignedInt(base, SPLIT_LIST + offset));
       reclaimPages();
     }
-    putInt(base, SPLIT_BYTES, 0);
-    putInt(base, IS_WIDE, usedCount > 128 ? 1 : 0);
-    putInt(base, SPLIT_LIMIT, getMaxLeafOrders());
+    splitBytes = 0;
   }
 
   private void reclaimPages() {
     while (getInt(base, MERGE_CANDIDATE_COUNT)
         > Math.max(0, spareCount + INSPECTIONS_PER_PAGE * (spareCount - usedCount))) {
       long entry = PriceTotals.pollMergeCandidate(base);
-      // A dirty entry is offered again when it is flushed.
-      if (!PriceTotals.isDirty(base, entry) && canMergePage(PriceTrie.getPage(base, entry))) {
+      if (canMergePage(PriceTrie.getPage(base, entry))) {
         mergePage(entry);
         PriceTotals.offerMergeCandidate(base, PriceTrie.getParent(base, entry));
       }
@@ -198,12 +186,13 @@ final class PricePages {
       long digit = (getUnsignedInt(base, node + RANK) >>> (shift - DIGIT_BITS)) & 15;
       long child = page + digit * ENTRY_BYTES;
       PriceTrie.appendNode(base, node, child);
-      PriceTotals.addMovedNode(base, child, node);
+      if (Orders.getQuantityOfNode(base, node) != 0) {
+        PriceTotals.addMovedOrder(base, child, Orders.getQuantityOfNode(base, node));
+      }
       node = next;
     }
     // The parent is set last, so that the appends leave the ancestors' masks unchanged.
     PriceTrie.attachPage(base, leaf, shift, page);
-    PriceTrie.markSplit(base, leaf);
     PriceTotals.offerMergeCandidate(base, leaf);
     for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
       splitIfFull(child, shift - DIGIT_BITS);
@@ -224,7 +213,7 @@ final class PricePages {
     return page;
   }
 
-  /** A child with a page offers the parent again, when it is merged. */
+  /** A dirty child or one with a page offers the parent again, when it is flushed or merged. */
   private boolean canMergePage(long page) {
     for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
       if (PriceTotals.isDirty(base, child) || !PriceTrie.isLeaf(base, child)) {
@@ -244,7 +233,10 @@ final class PricePages {
   private void mergePage(long parent) {
     long page = PriceTrie.getPage(base, parent);
     if (PriceTrie.getShift(base, parent) == DIGIT_BITS) {
-      putLong(base, PriceTrie.getCacheEntry(PriceTrie.computeFirstRank(base, parent)), PriceTrie.NO_RANK);
+      long firstRank = computeFirstRank(parent);
+      for (long rank = firstRank; rank < firstRank + 16; rank++) {
+        putLong(base, PriceTrie.getCacheEntry(rank), PriceTrie.NO_RANK);
+      }
     }
     long last = parent;
     for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
@@ -264,13 +256,21 @@ final class PricePages {
     usedCount--;
   }
 
-  /** Returns the count of the orders in the leaf's total, but at most {@code limit + 1}. */
+  /** Returns the count of the leaf's live orders, but at most {@code limit + 1}. */
   private int countOrders(long leaf, int limit) {
     int count = 0;
     long node = getUnsignedInt(base, leaf + NEXT);
     for (; node != leaf && count <= limit; node = getUnsignedInt(base, node + NEXT)) {
-      count += Integer.signum(getInt(base, node + COUNTED_QUANTITY));
+      count += Integer.signum(Orders.getQuantityOfNode(base, node));
     }
     return count;
+  }
+
+  private long computeFirstRank(long entry) {
+    long rank = 0;
+    for (; entry >= layout.firstDynamicPage; entry = PriceTrie.getParent(base, entry)) {
+      rank |= (long) PriceTrie.getDigit(entry) << PriceTrie.getShift(base, entry);
+    }
+    return rank | ((entry - DIRECTORY) / ENTRY_BYTES) << DIRECTORY_SHIFT;
   }
 }

@@ -7,7 +7,6 @@ import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
-import static dev.novara.book.Layout.COUNTED_QUANTITY;
 import static dev.novara.book.Layout.DIRTY_HEAD;
 import static dev.novara.book.Layout.DIRTY_RING;
 import static dev.novara.book.Layout.DIRTY_TAIL;
@@ -16,15 +15,13 @@ import static dev.novara.book.Layout.LEAF;
 import static dev.novara.book.Layout.MERGE_CANDIDATE_COUNT;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.PREVIOUS;
-import static dev.novara.book.Layout.QUEUED_QUANTITIES;
-import static dev.novara.book.Layout.RANK;
 
 /**
  * The quantity and the count of the queued orders under each entry of the {@link PriceTrie}. A
- * leaf's total is exact but for tombstones, and its parent gets each change at once. The first
- * change of an inner entry marks it <i>dirty</i> and queues it with its earlier total, and its parent
- * gets the difference only when the entry leaves that queue. So the changes of busy prices reach no
- * further ancestor, and a bounded flush makes all totals exact.
+ * leaf's total is exact but for the tombstones of the {@link RemovalLog}. Its first change marks it
+ * <i>dirty</i> and queues it with its earlier total, and the parent gets the difference only when
+ * the entry leaves that queue. So the changes of busy prices never reach an ancestor, and a bounded
+ * flush makes all totals exact.
  *
  * <pre>
  * bit 0  dirty    bit 1  the leaf has a single price    2-56  quantity    57-63  count modulo 128
@@ -43,7 +40,7 @@ final class PriceTotals {
   private static final long SINGLE_PRICE = 2;
   private static final int QUANTITY_SHIFT = 2;
   private static final int COUNT_SHIFT = 57;
-  private static final long ONE_ORDER = 1L << COUNT_SHIFT;
+  static final long ONE_ORDER = 1L << COUNT_SHIFT;
 
   /** Is set in the link of a merge candidate, so that the last link is not NULL. */
   private static final long CANDIDATE_BIT = 1;
@@ -60,8 +57,12 @@ final class PriceTotals {
         / RING_ITEM_BYTES;
   }
 
+  static long packQuantity(long quantity) {
+    return quantity << QUANTITY_SHIFT;
+  }
+
   static long packOrder(long quantity) {
-    return ONE_ORDER + (quantity << QUANTITY_SHIFT);
+    return ONE_ORDER + packQuantity(quantity);
   }
 
   static void initializeLeaf(long base, long leaf, boolean hasSinglePrice) {
@@ -86,33 +87,8 @@ final class PriceTotals {
     return (getLong(base, entry + TOTAL) & (ONE_ORDER - 1)) >>> QUANTITY_SHIFT;
   }
 
-  /** Returns the quantity of the four entries from {@code entry} on. */
-  static long sumFourQuantities(long base, long entry) {
-    long field = base + entry + TOTAL;
-    long sum =
-        (getLong(field, 0) >>> QUANTITY_SHIFT)
-            + (getLong(field, PriceTrie.ENTRY_BYTES) >>> QUANTITY_SHIFT)
-            + (getLong(field, 2 * PriceTrie.ENTRY_BYTES) >>> QUANTITY_SHIFT)
-            + (getLong(field, 3 * PriceTrie.ENTRY_BYTES) >>> QUANTITY_SHIFT);
-    return sum & ((ONE_ORDER >>> QUANTITY_SHIFT) - 1);
-  }
-
-  /** Returns the quantity of all leaves of {@code side}, which needs no flush. */
-  static long getSideQuantity(long base, int side) {
-    return getQuantity(base, QUEUED_QUANTITIES - TOTAL + (long) side * Long.BYTES);
-  }
-
-  /** {@code leaf} covers {@code rank}. */
-  static void addToLeaf(long base, long leaf, long rank, long delta) {
-    long sideTotal = QUEUED_QUANTITIES + (rank >>> 31) * Long.BYTES;
-    putLong(base, sideTotal, getLong(base, sideTotal) + delta);
-    long entry = leaf;
+  static void addToTotal(long base, long entry, long delta) {
     long total = getLong(base, entry + TOTAL);
-    if ((total & DIRTY) == 0 && PricePages.isWide(base)) {
-      putLong(base, leaf + TOTAL, total + delta);
-      entry = PriceTrie.getParent(base, leaf);
-      total = getLong(base, entry + TOTAL);
-    }
     if ((total & DIRTY) == 0) {
       total |= DIRTY;
       long tail = getUnsignedInt(base, DIRTY_TAIL);
@@ -123,24 +99,13 @@ final class PriceTotals {
     putLong(base, entry + TOTAL, total + delta);
   }
 
-  /** Makes the total of the leaf of {@code node} have {@code quantity} of it, which can be 0. */
-  static void setCountedQuantity(long base, long node, long quantity) {
-    long delta = packOrderIfLive(quantity) - getCountedOrder(base, node);
-    putInt(base, node + COUNTED_QUANTITY, quantity);
-    addToLeaf(base, getUnsignedInt(base, node + LEAF), getUnsignedInt(base, node + RANK), delta);
+  static void addToNodeLeaf(long base, long node, long delta) {
+    addToTotal(base, getUnsignedInt(base, node + LEAF), delta);
   }
 
-  /** Adds a node that the total of the leaf's parent already has. */
-  static void addMovedNode(long base, long leaf, long node) {
-    putLong(base, leaf + TOTAL, getLong(base, leaf + TOTAL) + getCountedOrder(base, node));
-  }
-
-  private static long getCountedOrder(long base, long node) {
-    return packOrderIfLive(getUnsignedInt(base, node + COUNTED_QUANTITY));
-  }
-
-  private static long packOrderIfLive(long quantity) {
-    return (-quantity >>> 63 << COUNT_SHIFT) + (quantity << QUANTITY_SHIFT);
+  /** Adds an order that the total of the leaf's parent already has. */
+  static void addMovedOrder(long base, long leaf, int quantity) {
+    putLong(base, leaf + TOTAL, getLong(base, leaf + TOTAL) + packOrder(quantity));
   }
 
   /** Passes the changes of the oldest dirty entries to their parents, until few enough remain. */
@@ -164,9 +129,6 @@ final class PriceTotals {
         tail = (tail + newDirtyBit * RING_ITEM_BYTES) & (RING_BYTES - 1);
         putLong(base, parent + TOTAL, parentTotal + newDirtyBit + delta);
         offerMergeCandidate(base, parent);
-      }
-      if (!PriceTrie.isLeaf(base, entry)) {
-        offerMergeCandidate(base, entry);
       }
     }
     putInt(base, DIRTY_HEAD, head);

@@ -7,13 +7,12 @@ import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.Layout.DIRECTORY;
 import static dev.novara.book.Layout.LEAF;
+import static dev.novara.book.Layout.LEAF_CACHE;
+import static dev.novara.book.Layout.LEAF_CACHE_ENTRIES;
 import static dev.novara.book.Layout.NEXT;
 import static dev.novara.book.Layout.NULL;
-import static dev.novara.book.Layout.PAGE_CACHE;
-import static dev.novara.book.Layout.PAGE_CACHE_ENTRIES;
 import static dev.novara.book.Layout.PAGE_HEADERS;
 import static dev.novara.book.Layout.PREVIOUS;
-import static dev.novara.book.Layout.TABLE;
 
 /**
  * A 16-way burst trie over ranks, with one root for each side, so that the sides may cross. The
@@ -23,8 +22,7 @@ import static dev.novara.book.Layout.TABLE;
  *
  * <pre>
  * 0  leaf: newest order; inner entry: next merge candidate
- * 4  leaf: oldest order; inner entry: its page, plus a quarter of the rank bits that it spans,
- *    plus 8 if an entry of that page has been split
+ * 4  leaf: oldest order; inner entry: its page, plus a quarter of the rank bits that it spans
  * 8  the word of {@link PriceTotals}
  * </pre>
  */
@@ -38,11 +36,10 @@ final class PriceTrie {
   /** The count of rank bits that an entry of the directory spans. */
   static final int DIRECTORY_SHIFT = 20;
 
-  /** The rank of a sell order with the price 0. It marks an unused entry of the page cache. */
+  /** The rank of a sell order with the price 0. It marks an unused entry of the leaf cache. */
   static final long NO_RANK = 0x8000_0000L;
 
   private static final int SPAN_MASK = 7;
-  private static final int SPLIT_CHILD_BIT = 8;
 
   private PriceTrie() {}
 
@@ -65,21 +62,8 @@ final class PriceTrie {
   }
 
   static long getCacheEntry(long rank) {
-    long index = (rank >>> (DIGIT_BITS - 1) & (PAGE_CACHE_ENTRIES - 2)) | rank >>> 31;
-    return index * Long.BYTES + PAGE_CACHE;
-  }
-
-  /** Returns the single-price leaf of {@code rank} if its page is cached, and otherwise NULL. */
-  static long findCachedLeaf(long base, long rank) {
-    long cached = getLong(base, getCacheEntry(rank));
-    return (int) cached == (int) (rank >>> DIGIT_BITS)
-        ? (cached >>> 32) + (rank & 15) * ENTRY_BYTES
-        : NULL;
-  }
-
-  /** {@code leaf} is the single-price leaf of {@code rank}. */
-  static void cachePage(long base, long leaf, long rank) {
-    putLong(base, getCacheEntry(rank), rank >>> DIGIT_BITS | (leaf & -PAGE_BYTES) << 32);
+    long index = Integer.rotateLeft((int) rank, 1) & (LEAF_CACHE_ENTRIES - 1);
+    return index * Long.BYTES + LEAF_CACHE;
   }
 
   static long getDirectoryEntry(long rank) {
@@ -105,12 +89,6 @@ final class PriceTrie {
     putInt(base, getHeader(base, page) + PARENT, entry);
   }
 
-  /** Records that {@code entry} is no leaf, so that a descent reads the entries of its page. */
-  static void markSplit(long base, long entry) {
-    long link = getParent(base, entry) + NEXT;
-    putInt(base, link, getInt(base, link) | SPLIT_CHILD_BIT);
-  }
-
   /** Returns the header of the page that holds {@code entry}. */
   static long getHeader(long base, long entry) {
     return getUnsignedInt(base, PAGE_HEADERS) + (entry >>> 8) * HEADER_BYTES;
@@ -121,44 +99,28 @@ final class PriceTrie {
     return getUnsignedInt(base, getHeader(base, entry) + PARENT);
   }
 
-  /** Returns the least rank that {@code entry} covers. It must be in the directory or below it. */
-  static long computeFirstRank(long base, long entry) {
-    long rank = 0;
-    while (entry >= TABLE) {
-      long parent = getParent(base, entry);
-      rank |= (long) getDigit(entry) << (getShift(base, parent) - DIGIT_BITS);
-      entry = parent;
-    }
-    return rank | ((entry - DIRECTORY) / ENTRY_BYTES) << DIRECTORY_SHIFT;
-  }
-
   static int getDigit(long entry) {
     return (int) entry >>> 4 & 15;
   }
 
-  /** Returns the child of the inner {@code entry} that covers {@code rank}. */
+  /** Returns the child of {@code entry} that covers {@code rank}, or {@code entry} if a leaf. */
   static long descendOnce(long base, long entry, long rank) {
-    return getChild(getUnsignedInt(base, entry + NEXT), rank);
+    long link = getUnsignedInt(base, entry + NEXT);
+    long span = link & SPAN_MASK;
+    long child = (link & -PAGE_BYTES) + ((rank << 8 >>> (span * DIGIT_BITS)) & 0xF0);
+    return entry + ((child - entry) & (-span >> 63));
   }
 
   static long findLeaf(long base, long rank) {
-    long leaf = findCachedLeaf(base, rank);
-    return leaf != NULL ? leaf : descendToLeaf(base, rank);
-  }
-
-  /** It does not read the leaf, which would miss the caches, unless a sibling has been split. */
-  static long descendToLeaf(long base, long rank) {
+    long cached = getLong(base, getCacheEntry(rank));
+    if ((int) cached == (int) rank) {
+      return cached >>> 32;
+    }
     long entry = getDirectoryEntry(rank);
-    long link = getUnsignedInt(base, entry + NEXT);
-    while ((link & SPAN_MASK) != 0) {
-      entry = getChild(link, rank);
-      link = (link & SPLIT_CHILD_BIT) == 0 ? 0 : getUnsignedInt(base, entry + NEXT);
+    while (!isLeaf(base, entry)) {
+      entry = descendOnce(base, entry, rank);
     }
     return entry;
-  }
-
-  private static long getChild(long link, long rank) {
-    return (link & -PAGE_BYTES) + ((rank << 8 >>> ((link & SPAN_MASK) * DIGIT_BITS)) & 0xF0);
   }
 
   /** Returns the side's first occupied leaf after the leaf {@code entry}, or NULL. */

@@ -17,9 +17,9 @@ import static dev.novara.book.Layout.TOMBSTONES;
 
 /**
  * Removes quantity from orders, and logs each removal. The entries of the uncommitted batch revert
- * it. A queued order without quantity is a <i>tombstone</i>: its quantity stays in the total of
- * its leaf until {@link TombstoneUnlinker} unlinks its node, unless a reader of totals has it
- * subtracted earlier.
+ * it. A queued order without quantity is a <i>tombstone</i>: its entry stays until {@link
+ * Maintenance} unlinks its node, and so does its quantity in the total of its leaf, unless a reader
+ * of totals has it subtracted earlier.
  *
  * <pre>
  * 0  the order, plus the flags below    4  the removed quantity
@@ -79,6 +79,13 @@ final class RemovalLog {
     return entry & (0x1_0000_0000L - ORDER_BYTES);
   }
 
+  /** Takes the tombstone of {@code entry} out of the total of its leaf, unless it is out. */
+  static void subtractTombstone(long base, long entry, long node) {
+    if ((entry & SUBTRACTED) == 0) {
+      PriceTotals.addToNodeLeaf(base, node, -PriceTotals.packOrder(entry >>> 32));
+    }
+  }
+
   /**
    * Copies the tombstones among a chunk of the entries to their list, and returns its size. Only
    * the last chunk may have a count of entries that is no multiple of four.
@@ -112,7 +119,7 @@ final class RemovalLog {
     }
     putLong(base, item + REMOVALS, order | (long) quantity << 32);
     putInt(base, order + QUANTITY, remainingQuantity);
-    updateTotalIfQueued(order);
+    addToTotalIfQueued(order, -PriceTotals.packQuantity(quantity));
     return false;
   }
 
@@ -122,13 +129,13 @@ final class RemovalLog {
     invertDayBit(order);
   }
 
-  /** Takes the tombstones of the entries out of the totals of their leaves. */
+  /** Makes the totals of all leaves exact. */
   void subtractTombstones() {
     long base = this.base;
     for (long item = subtractedBytes, endItem = sizeBytes; item != endItem; item += ITEM_BYTES) {
       long entry = getLong(base, item + REMOVALS);
       if ((entry & TOMBSTONE) != 0) {
-        PriceTotals.setCountedQuantity(base, Orders.getNode(base, getOrder(entry)), 0);
+        subtractTombstone(base, entry, Orders.getNode(base, getOrder(entry)));
         putLong(base, item + REMOVALS, entry | SUBTRACTED);
       }
     }
@@ -139,7 +146,7 @@ final class RemovalLog {
     committedBytes = sizeBytes;
   }
 
-  /** Forgets the entries, which must all be committed, and taken by the unlinker. */
+  /** Forgets the entries, which must all be committed and unlinked. */
   void clearEntries() {
     sizeBytes = 0;
     committedBytes = 0;
@@ -156,13 +163,15 @@ final class RemovalLog {
         invertDayBit(order);
         continue;
       }
+      long delta = PriceTotals.packQuantity(entry >>> 32);
       if (Orders.getQuantity(base, order) == 0) {
         FirmTable.addToOrderCount(base, FirmTable.getRecord(Orders.getOwner(base, order)), 1);
         restoredCount++;
+        delta += PriceTotals.ONE_ORDER;
       }
       addToInt(base, order + QUANTITY, (int) (entry >>> 32));
       if ((entry & (TOMBSTONE | SUBTRACTED)) != TOMBSTONE) {
-        updateTotalIfQueued(order);
+        addToTotalIfQueued(order, delta);
       }
     }
     subtractedBytes = Math.min(subtractedBytes, sizeBytes);
@@ -185,10 +194,9 @@ final class RemovalLog {
     putShort(base, order + OWNER, Orders.getOwner(base, order) ^ DAY_BIT);
   }
 
-  private void updateTotalIfQueued(long order) {
+  private void addToTotalIfQueued(long order, long delta) {
     if (Orders.isQueued(base, order)) {
-      long node = Orders.getNode(base, order);
-      PriceTotals.setCountedQuantity(base, node, Orders.getQuantity(base, order));
+      PriceTotals.addToNodeLeaf(base, Orders.getNode(base, order), delta);
     }
   }
 }

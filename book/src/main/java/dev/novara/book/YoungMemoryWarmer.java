@@ -12,7 +12,7 @@ import static dev.novara.book.Layout.ORDER_BYTES;
 
 /**
  * Loads, a few lines in each call, the memory that nearly every request needs: the nursery's index,
- * its newest and its next records, their prices, the next free nodes, and the best orders. See
+ * its newest and its next records, their prices and nodes, and the best orders. See
  * journal/race-after-idle.md.
  */
 final class YoungMemoryWarmer {
@@ -23,8 +23,6 @@ final class YoungMemoryWarmer {
   private static final int RANGE_BYTES = Short.BYTES << Layout.NURSERY_INDEX_BITS;
 
   private static final int FREE_RECORD_BYTES = 256 * ORDER_BYTES;
-
-  private static final int FREE_NODE_COUNT = 128;
 
   /** A walk visits at most this many nodes of a side, from its best order on. */
   private static final int MAX_WALK_NODES = 48;
@@ -89,7 +87,7 @@ final class YoungMemoryWarmer {
           getLong(base, Layout.NURSERY_INDEX + offset)
               + getLong(base, order)
               + getInt(base, Orders.getNurseryPriceField(order))
-              + getLong(base, NodePool.peekNode(base, offset / LINE_BYTES % FREE_NODE_COUNT));
+              + getLong(base, Orders.getNode(base, order));
     }
     prefetchChecksum = sum;
   }

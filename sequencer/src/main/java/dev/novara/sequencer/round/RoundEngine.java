@@ -32,8 +32,6 @@ public final class RoundEngine implements Agent {
   /** The window is chosen for at most this many open requests of each lane. */
   private static final int MAX_LANE_DEMAND = 8;
 
-  private static final int SWEEP_PREFETCH_LINES = Integer.getInteger("fold", 0);
-
   private static final int COUNTER_INTERVAL_NANOS = 200_000;
 
   private final OrderBook book;
@@ -228,7 +226,6 @@ public final class RoundEngine implements Agent {
       sweeper.readTails();
       previousSweepNanos = startNanos;
     }
-    book.prefetchMaintenance(SWEEP_PREFETCH_LINES);
     // Here it runs while the tails are still being loaded.
     int allowance = stepWords == null ? getStepAllowance(startNanos) : 0;
     boolean hasRequests =
