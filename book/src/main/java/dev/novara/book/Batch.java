@@ -83,6 +83,7 @@ final class Batch {
     store.addToOrderCount(removals.revertEntries());
     discardSteps(0);
     linker.rollBack();
+    MakerPrefetcher.forgetMakers(base);
   }
 
   /** Returns the record with {@code firm} and {@code id}, which need not be live, or NULL. */
@@ -106,7 +107,7 @@ final class Batch {
       endItem = Math.min(removeBytes, item + Long.SIZE * ITEM_BYTES);
       long missBits = BatchPasses.runProbePass(base, item, endItem);
       prefetcher.consumeSum(OrderTable.runBucketPass(base, endItem - ITEM_BYTES, missBits));
-      OrderTable.runLookupPass(base, endItem - ITEM_BYTES, missBits);
+      prefetcher.consumeSum(OrderTable.runLookupPass(base, endItem - ITEM_BYTES, missBits));
     }
   }
 

@@ -25,6 +25,7 @@ final class FillCheck {
   private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
   private static final int TOP_HEIGHT = 4;
 
+  private final long base;
   private final OrderSearch search;
   private final RangeTotals totals;
 
@@ -40,6 +41,10 @@ final class FillCheck {
   private long endKey;
   private int height;
 
+  // The keys of the page that is read.
+  private long firstKey;
+  private long lastKey;
+
   /** Once the range is summed, an upper bound of the quantity that can trade. */
   private long rangeQuantity;
 
@@ -48,7 +53,8 @@ final class FillCheck {
   private long otherFirmsQuantity;
   private Verdict verdict = Verdict.KILL;
 
-  FillCheck(OrderSearch search, RangeTotals totals) {
+  FillCheck(long base, OrderSearch search, RangeTotals totals) {
+    this.base = base;
     this.totals = totals;
     this.search = search;
   }
@@ -76,6 +82,27 @@ final class FillCheck {
     return verdict;
   }
 
+  /**
+   * Returns true only if the check that has just started would end in KILL within {@code budget}
+   * units. It needs no exact total: the side's whole quantity is too little, and upper bounds of
+   * the counts of keys give one of the units. After false, the check must be started again.
+   *
+   * @param unqueuedCount the side's orders that the trie lacks, which have {@code unqueuedQuantity}
+   */
+  boolean isKilledWithin(int budget, int unqueuedCount, long unqueuedQuantity) {
+    if (PriceTotals.getSideQuantity(base, makerSide) + unqueuedQuantity >= requiredQuantity) {
+      return false;
+    }
+    int pageCount = 0;
+    int keyCount = unqueuedCount;
+    for (; startKey < endKey; pageCount++) {
+      selectNextPage();
+      keyCount += totals.countOccupiedKeys(makerSide, height * DIGIT_BITS, firstKey, lastKey);
+    }
+    // The last page is read if any of the budget remains.
+    return pageCount - 1 + keyCount / TOTALS_PER_WORK_UNIT < budget;
+  }
+
   /** Does one increment of an undecided check, and returns its cost in units of work. */
   int advance() {
     if (startKey < endKey) {
@@ -94,15 +121,13 @@ final class FillCheck {
     return 1;
   }
 
-  /** Sums the keys at one end of the range that share a page. */
-  private int sumNextPage() {
+  /** Takes the keys at one end of the range that share a page. */
+  private void selectNextPage() {
     while (((startKey | endKey) & DIGIT_MASK) == 0 && height < TOP_HEIGHT) {
       startKey >>= DIGIT_BITS;
       endKey >>= DIGIT_BITS;
       height++;
     }
-    long firstKey;
-    long lastKey;
     if ((startKey & DIGIT_MASK) != 0) {
       firstKey = startKey;
       lastKey = Math.min(endKey - 1, startKey | DIGIT_MASK);
@@ -112,6 +137,10 @@ final class FillCheck {
       firstKey = lastKey & ~DIGIT_MASK;
       endKey = firstKey;
     }
+  }
+
+  private int sumNextPage() {
+    selectNextPage();
     long keyBits = totals.readTotals(makerSide, height * DIGIT_BITS, firstKey, lastKey);
     long sufficientQuantity = excludesOwnOrders ? Long.MAX_VALUE : requiredQuantity;
     if (rangeQuantity + totals.getSum() < sufficientQuantity) {

@@ -62,7 +62,16 @@ final class Layout {
   static final int NODE_ORIGIN = 80;
 
   static final int BUCKET_COUNT = 56;
-  static final int UNCACHED_BYTES = 184;
+
+  /** A trie with more occupied leaves is <i>wide</i>. Its leaves mostly miss the caches. */
+  static final int MAX_NARROW_LEAVES = 48;
+
+  /** The count of the trie's leaves that have a node. */
+  static final int OCCUPIED_LEAF_COUNT = 52;
+
+  /** The size of {@link #SPLIT_LIST}. */
+  static final int SPLIT_BYTES = 184;
+
   static final int DECODED_END_STEP = 88;
   static final int PAGE_HEADERS = 92;
   static final int DIRTY_HEAD = 96;
@@ -86,18 +95,24 @@ final class Layout {
   /** For each side: the word of {@link BestOrders}. */
   static final int BEST_ORDERS = TAKER_INTERVAL + INTERVAL_BYTES;
 
+  /** For each side: the word of {@link MakerPrefetcher}. */
+  static final int OLD_MAKERS = 192;
+
+  /** For each side: the quantity of all its leaves. */
+  static final int QUEUED_QUANTITIES = OLD_MAKERS + 16;
+
   /** The bits of {@link GeneralSteps}. */
-  static final int GENERAL_STEPS = 192;
+  static final int GENERAL_STEPS = QUEUED_QUANTITIES + 16;
 
-  static final int FIRMS = GENERAL_STEPS + 192;
+  static final int FIRMS = GENERAL_STEPS + 160;
 
-  /** Direct-mapped pairs of a rank and its single-price leaf. */
-  static final int LEAF_CACHE = FIRMS + Limits.MAX_FIRMS * FirmTable.BYTES_PER_FIRM;
+  /** Direct-mapped pairs of a rank without its last digit, and the page of those 16 prices. */
+  static final int PAGE_CACHE = FIRMS + Limits.MAX_FIRMS * FirmTable.BYTES_PER_FIRM;
 
-  static final int LEAF_CACHE_ENTRIES = 1 << 15;
+  static final int PAGE_CACHE_ENTRIES = 1 << 14;
 
   /** 16-bit entries: the offset in the nursery of the chain's newest order, divided by 8. */
-  static final int NURSERY_INDEX = LEAF_CACHE + LEAF_CACHE_ENTRIES * Long.BYTES;
+  static final int NURSERY_INDEX = PAGE_CACHE + PAGE_CACHE_ENTRIES * Long.BYTES;
 
   static final int NURSERY_INDEX_BITS = 15;
   static final int NURSERY_ORDERS = 1 << 14;
@@ -126,19 +141,22 @@ final class Layout {
   /** The batch's new orders with a price between the horizons, 32 bits each. */
   static final int NEAR_LIST = TARGET_KEYS + LIST_BYTES;
 
-  /** Pairs of a node and its trie entry, for ranks that are not in the leaf cache. */
-  static final int UNCACHED_LIST = NEAR_LIST + LIST_BYTES;
-
   /** Pairs of a live order of a nursery scan, and its bucket. */
-  static final int SURVIVOR_LIST = UNCACHED_LIST + LIST_BYTES;
+  static final int SURVIVOR_LIST = NEAR_LIST + LIST_BYTES;
+
+  /** For each item of the survivor list: its leaf, or NULL if it is queued. */
+  static final int SURVIVOR_LEAVES = SURVIVOR_LIST + LIST_BYTES;
 
   /** The entries of the removal log whose nodes are unlinked next. */
-  static final int TOMBSTONES = SURVIVOR_LIST + LIST_BYTES;
+  static final int TOMBSTONES = SURVIVOR_LEAVES + LIST_BYTES;
 
   static final int OLD_TOMBSTONES = TOMBSTONES + LIST_BYTES;
 
+  /** The 64 results of {@link RangeTotals}. */
+  static final int KEY_TOTALS = OLD_TOMBSTONES + LIST_BYTES;
+
   /** References whose lines the prefetch pass loads. */
-  static final int PREFETCH_LIST = OLD_TOMBSTONES + LIST_BYTES;
+  static final int PREFETCH_LIST = KEY_TOTALS + Long.SIZE * Long.BYTES;
 
   /** The 32-bit ranks whose leaves are split next: at most the nursery and two reverted batches. */
   static final int SPLIT_LIST = PREFETCH_LIST + 2 * LIST_BYTES;

@@ -9,17 +9,18 @@ import static dev.novara.book.Layout.RANK;
 /**
  * Decides in each commit how much of the backlog of {@link OrderLinker} is linked, and moves its
  * horizons. A step that needs a long backlog is refused or loses its round. So a backlog grows only
- * under load and at the start of a burst, and not soon after such a step.
+ * while the caller has no idle time, and not soon after such a step.
  */
 final class LinkPolicy {
   /**
    * Tests and the warm-up choose values with which steps need a backlog often.
    *
-   * @param minLazySteps a shorter batch shows that the caller has time to spare
+   * @param minLazySteps a shorter batch shows that the caller has time to spare. By default only a
+   *     commit without a step does.
    * @param eagerOrderCount after a step has needed the backlog, it stays empty for so many orders
    * @param reviewSteps the two horizons are reviewed in turn, with so many steps between reviews
-   * @param horizonLeaves a horizon is set behind so many leaves, or four times as many orders of
-   *     mean quantity. It is moved back when half of that is no longer within it.
+   * @param horizonLeaves a horizon is set behind so many leaves, or as many orders of mean
+   *     quantity. It is moved back when half of that is no longer within it.
    * @param roundBacklogOrders a step of a round links or scans no longer backlog. The commit after
    *     a step that has needed the backlog links this many records more.
    * @param extensionOrders before a horizon moves back, each commit scans at least this many
@@ -32,7 +33,7 @@ final class LinkPolicy {
       int horizonLeaves,
       int roundBacklogOrders,
       int extensionOrders) {
-    static final Parameters DEFAULT = new Parameters(3, 1 << 20, 1024, 256, 128, 384);
+    static final Parameters DEFAULT = new Parameters(1, 1 << 20, 1024, 1024, 128, 384);
   }
 
   /** A commit that reduces the backlog links this many records, and a multiple of its own. */
@@ -40,11 +41,11 @@ final class LinkPolicy {
 
   private static final int CATCH_UP_FACTOR = 4;
 
-  /** So many steps of a burst leave their links to the idle time after it. */
-  private static final int BURST_STEPS = 256;
+  /** A review reads at most this many leaves in one commit. */
+  private static final int LEAVES_PER_COMMIT = 6;
 
-  /** A review visits at most this many leaves in one commit. */
-  private static final int LEAVES_PER_COMMIT = 12;
+  /** A leaf is <i>thin</i> if a horizon has room for this many like it. */
+  private static final int THIN_LEAVES_PER_HORIZON = 64;
 
   /** Fills move a best price towards its horizon, so each counts as this many steps of a review. */
   private static final int STEPS_PER_WORK_UNIT = 8;
@@ -63,7 +64,6 @@ final class LinkPolicy {
   private final Parameters parameters;
 
   private int demandCount;
-  private int remainingBurstSteps;
   private long eagerEndPosition;
   private int unreviewedStepCount;
   private int previousWorkUnits;
@@ -104,11 +104,6 @@ final class LinkPolicy {
     return (long) parameters.roundBacklogOrders() * ORDER_BYTES;
   }
 
-  /** Takes the next steps for a burst, whose links would miss the caches. */
-  void expectBurst() {
-    remainingBurstSteps = BURST_STEPS;
-  }
-
   /**
    * Follows the commit of {@code stepCount} steps with {@code orderBytes} of new records, after
    * which the matcher has counted {@code workUnits}.
@@ -120,10 +115,7 @@ final class LinkPolicy {
       demandCount = linker.getDemandCount();
       eagerEndPosition = position + (long) parameters.eagerOrderCount() * ORDER_BYTES;
     }
-    remainingBurstSteps = Math.max(remainingBurstSteps - stepCount, 0);
-    boolean hasSpareTime =
-        stepCount < parameters.minLazySteps() && (stepCount == 0 || remainingBurstSteps == 0);
-    if (hasSpareTime || position < eagerEndPosition) {
+    if (stepCount < parameters.minLazySteps() || position < eagerEndPosition) {
       linker.linkBacklog(CATCH_UP_BYTES + CATCH_UP_FACTOR * orderBytes);
     }
     linker.queueNearOrders();
@@ -157,25 +149,36 @@ final class LinkPolicy {
     }
 
     int leafCount = parameters.horizonLeaves();
-    long fullQuantity = Math.max(1, scaledMeanQuantity >> MEAN_QUANTITY_SHIFT) * 4 * leafCount;
+    long fullQuantity = Math.max(1, scaledMeanQuantity >> MEAN_QUANTITY_SHIFT) * leafCount;
     long leaf = PriceTrie.findLeaf(base, reviewRank);
     for (int count = 0; count < LEAVES_PER_COMMIT; count++) {
-      reviewedQuantity += PriceTotals.getQuantity(base, leaf);
-      reviewedLeafCount++;
+      long quantity = PriceTotals.getQuantity(base, leaf);
+      // The other leaves of a thin page are taken to be like this one, and are not read.
+      int skippedLeaves =
+          quantity < fullQuantity / THIN_LEAVES_PER_HORIZON
+              ? PriceTrie.getLaterLeaves(base, leaf)
+              : 0;
+      reviewedQuantity += quantity * (1 + Integer.bitCount(skippedLeaves));
+      reviewedLeafCount += 1 + Integer.bitCount(skippedLeaves);
       if (reviewedQuantity >= fullQuantity / 2 || reviewedLeafCount >= leafCount / 2) {
-        halfRank = Math.min(halfRank, reviewRank);
+        halfRank = halfRank != NO_RANK ? halfRank : getRankOfLeaf(leaf, count);
       }
       if (reviewedQuantity >= fullQuantity || reviewedLeafCount >= leafCount) {
-        finishReview(reviewRank);
+        finishReview(getRankOfLeaf(leaf, count));
         return;
       }
-      leaf = PriceTrie.findNextLeaf(base, leaf);
+      leaf = PriceTrie.findNextLeaf(base, skippedLeaves == 0 ? leaf : PriceTrie.getLastEntry(leaf));
       if (leaf == NULL) {
         finishReview(PriceTrie.getWorstRank(reviewedSide));
         return;
       }
-      reviewRank = getUnsignedInt(base, getUnsignedInt(base, leaf + NEXT) + RANK);
     }
+    reviewRank = getRankOfLeaf(leaf, LEAVES_PER_COMMIT);
+  }
+
+  /** Reads a node, which misses the caches. Only the first leaf of a commit can be empty. */
+  private long getRankOfLeaf(long leaf, int index) {
+    return index == 0 ? reviewRank : getUnsignedInt(base, getUnsignedInt(base, leaf + NEXT) + RANK);
   }
 
   /** Moves the horizon to {@code rank}, starts an extension to it, or leaves the horizon. */

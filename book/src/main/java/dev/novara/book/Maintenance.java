@@ -1,17 +1,20 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getLong;
+import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.Layout.FIRM_LINKS;
 import static dev.novara.book.Layout.ITEM_BYTES;
+import static dev.novara.book.Layout.LEAF;
 import static dev.novara.book.Layout.NURSERY_BYTES;
 import static dev.novara.book.Layout.OLD_TOMBSTONES;
 import static dev.novara.book.Layout.ORDER_BYTES;
-import static dev.novara.book.Layout.PREFETCH_LIST;
 import static dev.novara.book.Layout.PREVIOUS;
 import static dev.novara.book.Layout.TABLE;
 import static dev.novara.book.Layout.TOMBSTONES;
 
+import dev.novara.protocol.OrderFlags;
 import org.agrona.BitUtil;
 
 /**
@@ -42,6 +45,9 @@ final class Maintenance {
   /** Commits without steps free this much, so that the next burst promotes nothing. */
   private static final int IDLE_FREE_BYTES = MIN_FREE_BYTES + 4096 * ORDER_BYTES;
 
+  /** A node's two pairs of links, and its leaf. */
+  private static final int NEIGHBOR_LINES = 5;
+
   private static final int IDLE_SCAN_BYTES = 8 * ORDER_BYTES;
 
   private final long base;
@@ -50,6 +56,8 @@ final class Maintenance {
   private final OrderLinker linker;
   private final PricePages pages;
   private final Prefetcher prefetcher;
+  private final MakerPrefetcher buyMakers;
+  private final MakerPrefetcher sellMakers;
 
   private int waitingStepCount;
   private int intervalSteps;
@@ -57,6 +65,7 @@ final class Maintenance {
 
   Maintenance(
       long base,
+      Layout layout,
       Nursery nursery,
       RemovalLog removals,
       OrderLinker linker,
@@ -68,6 +77,23 @@ final class Maintenance {
     this.linker = linker;
     this.pages = pages;
     this.prefetcher = prefetcher;
+    buyMakers = new MakerPrefetcher(base, layout, OrderFlags.BUY, prefetcher);
+    sellMakers = new MakerPrefetcher(base, layout, OrderFlags.SELL, prefetcher);
+  }
+
+  void initialize() {
+    buyMakers.initialize();
+    sellMakers.initialize();
+  }
+
+  MakerPrefetcher getMakers(int side) {
+    return side == OrderFlags.BUY ? buyMakers : sellMakers;
+  }
+
+  /** See {@link MakerPrefetcher#loadNextMaker}. */
+  void loadNextMakers() {
+    buyMakers.loadNextMaker();
+    sellMakers.loadNextMaker();
   }
 
   /** Postpones the next run, which would miss the caches, to the end of a short burst. */
@@ -89,6 +115,8 @@ final class Maintenance {
    * @param mayMoveOrders false while a long order holds references to orders
    */
   void maintainIfDue(int stepCount, boolean mayMoveOrders) {
+    buyMakers.followTakers();
+    sellMakers.followTakers();
     boolean isDue = isDue(stepCount);
     waitingStepCount += Math.max(stepCount, minBatchSteps);
     long position = nursery.getPromotionPosition();
@@ -121,13 +149,10 @@ final class Maintenance {
       long scanEnd = Nursery.getScanEnd(position, endPosition);
       long tombstoneBytes = removals.listTombstones(item, chunkEndItem);
       long survivorBytes = Nursery.runSurvivorPass(base, position, scanEnd);
-      long oldBytes = runGenerationPass(base, tombstoneBytes);
-      prefetcher.runPrefetchPass(OrderTable.runSurvivorListingPass(base, survivorBytes, oldBytes));
+      long oldBytes = runGenerationPass(base, tombstoneBytes, prefetcher.reserveEntries(0));
+      prefetcher.reserveEntries(oldBytes);
+      prefetchLines(oldBytes, survivorBytes);
       totalBytes += oldBytes + survivorBytes / 2;
-      // Stores to these lines would fill the store buffer, and overlap fewer misses than loads do.
-      long neighborBytes = runNeighborListingPass(base, oldBytes);
-      prefetcher.runPrefetchPass(
-          OrderTable.runFreeNodeListingPass(base, survivorBytes, neighborBytes));
       runYoungUnlinkPass(base, tombstoneBytes - oldBytes);
       linker.promoteOrders(survivorBytes, scanEnd);
       runOldUnlinkPass(base, oldBytes);
@@ -141,31 +166,61 @@ final class Maintenance {
     return (int) totalBytes / Integer.BYTES;
   }
 
+  /** Takes both rounds of misses, for the table's tombstones and for the survivors. */
+  private void prefetchLines(long tombstoneBytes, long survivorBytes) {
+    long base = this.base;
+    boolean isWide = PriceTrie.isWide(base);
+    OrderTable.runSurvivorListingPass(
+        base, survivorBytes, prefetcher.reserveEntries(survivorBytes / 2));
+    if (isWide) {
+      linker.listLeaves(survivorBytes);
+    }
+    loadLines();
+
+    // Stores to these lines would fill the store buffer, and overlap fewer misses than loads do.
+    runNeighborListingPass(
+        base, tombstoneBytes, prefetcher.reserveEntries(tombstoneBytes / 2 * NEIGHBOR_LINES));
+    OrderTable.runFreeNodeListingPass(
+        base, survivorBytes, prefetcher.reserveEntries(survivorBytes / 2 * 3));
+    if (isWide) {
+      linker.listTails(survivorBytes);
+    }
+    loadLines();
+  }
+
+  private void loadLines() {
+    buyMakers.advanceLeafCursors();
+    sellMakers.advanceLeafCursors();
+    loadNextMakers();
+    prefetcher.loadLines();
+  }
+
   /**
    * Moves the table's tombstones to a list of their own, and writes their nodes to the prefetch
    * list. Returns the size that both lists have.
    */
-  private static long runGenerationPass(long base, long tombstoneBytes) {
+  private static long runGenerationPass(long base, long tombstoneBytes, long firstEntry) {
     long oldBytes = 0;
     for (long item = base; item != base + tombstoneBytes; item += ITEM_BYTES) {
       long entry = getLong(item, TOMBSTONES);
       putLong(item - oldBytes, TOMBSTONES, entry);
       putLong(base, oldBytes + OLD_TOMBSTONES, entry);
       long order = RemovalLog.getOrder(entry);
-      Prefetcher.writeNode(base, order, oldBytes);
+      Prefetcher.writeNode(base, order, firstEntry + oldBytes);
       oldBytes += (TABLE - 1 - order) >>> 63 << 3;
     }
     return oldBytes;
   }
 
-  /** Writes the neighbors of the table's tombstones to the prefetch list, and returns its size. */
-  private static long runNeighborListingPass(long base, long tombstoneBytes) {
-    for (long item = 0; item != tombstoneBytes; item += ITEM_BYTES) {
-      long node = Orders.getNode(base, RemovalLog.getOrder(getLong(base, item + OLD_TOMBSTONES)));
-      putLong(base, item * 2 + PREFETCH_LIST, getLong(base, node + PREVIOUS));
-      putLong(base, item * 2 + PREFETCH_LIST + 8, getLong(base, node + FIRM_LINKS));
+  /** Writes the neighbors of the table's tombstones to the prefetch list from {@code entry} on. */
+  private static void runNeighborListingPass(long base, long tombstoneBytes, long entry) {
+    for (long item = base; item != base + tombstoneBytes; item += ITEM_BYTES) {
+      long node = Orders.getNode(base, RemovalLog.getOrder(getLong(item, OLD_TOMBSTONES)));
+      putLong(entry, 0, getLong(base, node + PREVIOUS));
+      putLong(entry, 8, getLong(base, node + FIRM_LINKS));
+      putInt(entry, 16, getInt(base, node + LEAF));
+      entry += NEIGHBOR_LINES * Integer.BYTES;
     }
-    return tombstoneBytes * 2;
   }
 
   private static void runYoungUnlinkPass(long base, long tombstoneBytes) {

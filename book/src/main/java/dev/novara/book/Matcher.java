@@ -21,6 +21,9 @@ final class Matcher {
   /** Units of work in one call. A unit is one fill or cancellation, about 25 ns in cache. */
   static final int WORK_BUDGET = 16;
 
+  /** What {@link #getWorkUnits} counts for a fill check that has read no total. */
+  static final int CERTAIN_KILL_UNITS = 2;
+
   private enum Phase {
     IDLE,
 
@@ -41,6 +44,7 @@ final class Matcher {
   private final PriceBand band;
   private final OrderSearch search;
   private final OrderLinker linker;
+  private final RemovalLog removals;
   private final OrderStore store;
   private final int capacity;
   private final FillCheck fillCheck;
@@ -78,18 +82,20 @@ final class Matcher {
       long base,
       OrderSearch search,
       OrderLinker linker,
+      RemovalLog removals,
       OrderStore store,
       int capacity,
       EventBatch events,
       PriceBand band) {
     this.search = search;
     this.linker = linker;
+    this.removals = removals;
     this.store = store;
     this.capacity = capacity;
     this.events = events;
     this.base = base;
     this.band = band;
-    fillCheck = new FillCheck(search, new RangeTotals(base));
+    fillCheck = new FillCheck(base, search, new RangeTotals(base));
   }
 
   boolean isPending() {
@@ -139,11 +145,7 @@ final class Matcher {
       return ResultCode.WOULD_CROSS;
     }
     if (type == OrderType.FOK) {
-      if (!linker.tryPrepareFillCheck(maxMakerRank, preventsSelfTrade)) {
-        return suspend(Phase.REFUSED);
-      }
-      fillCheck.start(firm, maxMakerRank, quantity, preventsSelfTrade, maker);
-      return checkFill();
+      return startFillCheck(maker, preventsSelfTrade);
     }
     return trade(maker, WORK_BUDGET);
   }
@@ -216,6 +218,24 @@ final class Matcher {
     return maker == NULL ? finishOrder() : trade(maker, budget);
   }
 
+  private int startFillCheck(long maker, boolean preventsSelfTrade) {
+    fillCheck.start(firm, maxMakerRank, remainingQuantity, preventsSelfTrade, maker);
+    if (preventsSelfTrade || linker.isBeyondHorizon(maxMakerRank)) {
+      if (!linker.tryDemandBacklog()) {
+        return suspend(Phase.REFUSED);
+      }
+      long unqueuedSum = linker.sumUnqueuedOrders(side ^ OrderFlags.SELL);
+      if (fillCheck.isKilledWithin(WORK_BUDGET, (char) unqueuedSum, unqueuedSum >>> Short.SIZE)) {
+        workUnits += CERTAIN_KILL_UNITS;
+        return ResultCode.ACCEPTED;
+      }
+      linker.linkAllOrders();
+      fillCheck.start(firm, maxMakerRank, remainingQuantity, preventsSelfTrade, maker);
+    }
+    removals.subtractTombstones();
+    return checkFill();
+  }
+
   private int checkFill() {
     int budget = WORK_BUDGET;
     while (fillCheck.getVerdict() == FillCheck.Verdict.UNDECIDED) {
@@ -243,10 +263,12 @@ final class Matcher {
       BestOrders.setOrder(base, maker, rank);
       if (Orders.getFirm(base, maker) == preventedFirm) {
         cancelMaker(maker);
+        MakerPrefetcher.recordMaker(base, maker, node, rank);
       } else {
         int quantity = Math.min(Orders.getQuantity(base, maker), remainingQuantity);
         int price = PriceTrie.toPrice((int) rank);
         takeQuantity(EventBatch.TRADE, maker, price, quantity);
+        MakerPrefetcher.recordMaker(base, maker, node, rank);
         band.recordTrade(price);
         tradedQuantity += quantity;
         if ((remainingQuantity -= quantity) == 0) {

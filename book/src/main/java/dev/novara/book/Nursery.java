@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.countZero;
 import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.getUnsignedShort;
@@ -16,6 +17,8 @@ import static dev.novara.book.Layout.NURSERY_INDEX;
 import static dev.novara.book.Layout.NURSERY_INDEX_BITS;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.QUANTITY;
+import static dev.novara.book.Layout.QUEUED_BIT;
+import static dev.novara.book.Layout.SELL_BIT;
 import static dev.novara.book.Layout.SURVIVOR_LIST;
 import static dev.novara.book.Layout.TABLE;
 
@@ -114,6 +117,21 @@ final class Nursery {
       }
     }
     return position;
+  }
+
+  /**
+   * Returns the count of the live, unqueued orders with the side of {@code sideBit} in the low 16
+   * bits, and their quantity above those.
+   */
+  static long runUnqueuedPass(long base, long position, long endPosition, long sideBit) {
+    long sum = 0;
+    for (; position != endPosition; position += ORDER_BYTES) {
+      long order = getOrderAt(position);
+      long difference = (Orders.getOwner(base, order) & (QUEUED_BIT | SELL_BIT)) ^ sideBit;
+      long quantity = getUnsignedInt(base, order + QUANTITY) & -countZero(difference);
+      sum += quantity << Short.SIZE | -quantity >>> 63;
+    }
+    return sum;
   }
 
   static long getOrderAt(long position) {

@@ -65,6 +65,10 @@ public final class OrderBook implements AutoCloseable {
   private final EventBatch stepEvents = new EventBatch(MAX_EVENTS_PER_CALL);
 
   private boolean isReportingSteps;
+
+  /** Whether the last call of {@link #commit} had no step. */
+  private boolean wasIdle;
+
   private long committedStep;
   private int appliedCount;
 
@@ -101,15 +105,17 @@ public final class OrderBook implements AutoCloseable {
     removals = new RemovalLog(base);
     linker = new OrderLinker(base, nursery, removals, search, pages, prefetcher);
     linkPolicy = new LinkPolicy(base, nursery, linker, linkParameters);
-    maintenance = new Maintenance(base, nursery, removals, linker, pages, prefetcher);
+    maintenance = new Maintenance(base, layout, nursery, removals, linker, pages, prefetcher);
     passiveLimits = new PassiveLimits(base, controls);
     store = new OrderStore(base, nursery, removals, passiveLimits);
-    matcher = new Matcher(base, search, linker, store, capacity, batchEvents, controls.getBand());
+    matcher =
+        new Matcher(
+            base, search, linker, removals, store, capacity, batchEvents, controls.getBand());
     var rules = new StepRules(base, search, linker, store, matcher, controls, passiveLimits);
     batch =
         new Batch(
             base, nursery, removals, store, linker, passiveLimits, rules, matcher, prefetcher);
-    var loader = new OrderLoader(base, controls, search, store, linker, pages, passiveLimits);
+    var loader = new OrderLoader(base, controls, search, store, pages, passiveLimits);
     snapshot = new BookSnapshot(base, settings, controls, store, loader);
     // This also touches every page, so that no step takes a page fault.
     memory.clear(Layout.OPERATIONS, layout.sizeBytes);
@@ -267,11 +273,12 @@ public final class OrderBook implements AutoCloseable {
   public void commit() {
     boolean isIdle = appliedCount == 0;
     commitSteps(appliedCount);
-    // The caller has nothing to do, so its next steps are a burst. See journal/race-after-idle.md.
-    if (isIdle) {
-      linkPolicy.expectBurst();
+    // After a quiet spell, the next steps are a burst. See journal/race-after-idle.md. A steady
+    // load has single pauses, and would then get its maintenance in lumps.
+    if (isIdle && wasIdle) {
       maintenance.expectBurst();
     }
+    wasIdle = isIdle;
   }
 
   /** {@code stepCount} paces the maintenance, for which a part of a long order counts as one. */
@@ -364,6 +371,14 @@ public final class OrderBook implements AutoCloseable {
 
   public long getLastStep() {
     return committedStep + appliedCount;
+  }
+
+  /**
+   * Loads an old order that takers will soon reach, if there is one. That costs a caller almost
+   * nothing while it waits for cache misses of its own. It changes no result.
+   */
+  public void prefetchMakers() {
+    maintenance.loadNextMakers();
   }
 
   /** Loads a few of the lines that the next requests probably need. It changes nothing. */
@@ -502,6 +517,7 @@ public final class OrderBook implements AutoCloseable {
     nursery.initialize();
     removals.clearEntries();
     linker.initialize();
+    maintenance.initialize();
     linkPolicy.initialize();
     controls.reset();
     matcher.abort();
@@ -531,8 +547,16 @@ public final class OrderBook implements AutoCloseable {
     return linker;
   }
 
+  Maintenance getMaintenance() {
+    return maintenance;
+  }
+
   boolean isAwaitingScan() {
     return matcher.isAwaitingScan();
+  }
+
+  int getOccupiedLeafCount() {
+    return BookMemory.getInt(base, Layout.OCCUPIED_LEAF_COUNT);
   }
 
   int getPageCount() {

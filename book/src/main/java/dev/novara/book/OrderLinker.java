@@ -18,9 +18,9 @@ import static dev.novara.book.Layout.PREVIOUS;
 import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.QUEUED_BIT;
 import static dev.novara.book.Layout.RANK;
+import static dev.novara.book.Layout.SIDE_SHIFT;
+import static dev.novara.book.Layout.SURVIVOR_LEAVES;
 import static dev.novara.book.Layout.SURVIVOR_LIST;
-import static dev.novara.book.Layout.UNCACHED_BYTES;
-import static dev.novara.book.Layout.UNCACHED_LIST;
 import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
@@ -37,6 +37,9 @@ import static dev.novara.protocol.OrderFlags.SELL;
 final class OrderLinker {
   private static final long END_OF_LIST = 0xFFFF_FFFFL;
   private static final long MIN_SCAN_INTERVAL_BYTES = 4096 * ORDER_BYTES;
+
+  /** The misses of fewer orders overlap without a prefetch. */
+  private static final int MIN_PREFETCH_BYTES = 4 * ITEM_BYTES;
 
   private final long base;
   private final Nursery nursery;
@@ -148,7 +151,6 @@ final class OrderLinker {
     for (long endPosition; position < extensionPosition; position = endPosition) {
       endPosition = Nursery.getScanEnd(position, extensionPosition);
       runExtensionPass(base, Nursery.runSurvivorPass(base, position, endPosition), rank);
-      finishQueueing();
     }
     return extensionPosition == getBacklogEnd();
   }
@@ -193,24 +195,23 @@ final class OrderLinker {
   void queueNearOrders() {
     if (getUnsignedInt(base, nearOffset + NEAR_LIST) < nursery.getStepOrder()) {
       nearOffset = runNearPass(base, nearOffset, nursery.getStepOrder());
-      finishQueueing();
     }
   }
 
-  /**
-   * Makes the queues and totals of a side complete up to {@code maxRank}, and the firms' lists if
-   * {@code needsFirmLists}. Returns false instead if that needs a backlog which is too long.
-   */
-  boolean tryPrepareFillCheck(long maxRank, boolean needsFirmLists) {
-    if (needsFirmLists || maxRank > getHorizon((int) (maxRank >>> 31))) {
-      if (isBacklogTooLong()) {
-        demandCount++;
-        return false;
-      }
-      requireAllLinks();
-    }
-    removals.subtractTombstones();
-    return true;
+  /** Returns whether the queues of a side can lack an order up to {@code maxRank}. */
+  boolean isBeyondHorizon(long maxRank) {
+    return maxRank > getHorizon((int) (maxRank >>> 31));
+  }
+
+  /** Records that a step needs the backlog, and returns false if that is too long for its batch. */
+  boolean tryDemandBacklog() {
+    demandCount++;
+    return !isBacklogTooLong();
+  }
+
+  /** See {@link Nursery#runUnqueuedPass}. */
+  long sumUnqueuedOrders(int side) {
+    return Nursery.runUnqueuedPass(base, linkPosition, getBacklogEnd(), (long) side << SIDE_SHIFT);
   }
 
   /** Returns the backlog's start for a mass cancel. Frequent scans cost more than links. */
@@ -257,14 +258,17 @@ final class OrderLinker {
   /** Moves the listed survivors into the table. They lay before {@code endPosition}. */
   void promoteOrders(long survivorBytes, long endPosition) {
     runPromotionPass(base, survivorBytes);
-    finishQueueing();
     linkPosition = Math.max(linkPosition, endPosition);
   }
 
-  /** Queues an order of a snapshot. */
-  void queueOrder(long order, long rank, int quantity) {
-    queueNode(base, Orders.getNode(base, order), rank, quantity);
-    finishQueueing();
+  /** Lists the leaves of the listed survivors for the prefetcher. */
+  void listLeaves(long survivorBytes) {
+    runLeafPass(base, survivorBytes, prefetcher.reserveEntries(survivorBytes / 2));
+  }
+
+  /** Lists the newest nodes of those leaves, once they are loaded. */
+  void listTails(long survivorBytes) {
+    runTailPass(base, survivorBytes, prefetcher.reserveEntries(survivorBytes / 2));
   }
 
   private long getRank(int side, long order) {
@@ -286,8 +290,14 @@ final class OrderLinker {
 
   private void linkChunk(long maxEndPosition) {
     long endPosition = Nursery.getScanEnd(linkPosition, maxEndPosition);
-    runLinkPass(base, Nursery.runSurvivorPass(base, linkPosition, endPosition));
-    finishQueueing();
+    long survivorBytes = Nursery.runSurvivorPass(base, linkPosition, endPosition);
+    if (survivorBytes >= MIN_PREFETCH_BYTES && PriceTrie.isWide(base)) {
+      listLeaves(survivorBytes);
+      prefetcher.loadLines();
+      listTails(survivorBytes);
+      prefetcher.loadLines();
+    }
+    runLinkPass(base, survivorBytes);
     linkPosition = endPosition;
   }
 
@@ -298,7 +308,7 @@ final class OrderLinker {
       long owner = Orders.getOwner(base, order);
       if (quantity != 0 && owner < QUEUED_BIT) {
         putShort(base, order + OWNER, owner | QUEUED_BIT);
-        queueYoungOrder(base, order, owner, quantity);
+        queueYoungOrder(base, order, owner, quantity, true);
       }
     }
     return offset;
@@ -312,7 +322,7 @@ final class OrderLinker {
       long offset = Orders.getNurseryRank(base, order, owner) - minRank;
       if (Long.compareUnsigned(offset, maxRank - minRank) <= 0 && owner < QUEUED_BIT) {
         putShort(base, order + OWNER, owner | QUEUED_BIT);
-        queueYoungOrder(base, order, owner, Orders.getQuantity(base, order));
+        queueYoungOrder(base, order, owner, Orders.getQuantity(base, order), false);
       }
     }
   }
@@ -324,7 +334,7 @@ final class OrderLinker {
       putShort(base, order + OWNER, owner | LISTED_BIT | QUEUED_BIT);
       FirmTable.appendNode(base, Orders.getNode(base, order), FirmTable.getRecord(owner));
       if (owner < QUEUED_BIT) {
-        queueYoungOrder(base, order, owner, Orders.getQuantity(base, order));
+        queueYoungOrder(base, order, owner, Orders.getQuantity(base, order), false);
       }
     }
   }
@@ -346,7 +356,7 @@ final class OrderLinker {
         Orders.moveLinks(base, Orders.getNode(base, source) + FIRM_LINKS, node + FIRM_LINKS);
       }
       if (owner < QUEUED_BIT) {
-        queueNode(base, node, Orders.getNurseryRank(base, source, owner), quantity);
+        queueNode(base, node, Orders.getNurseryRank(base, source, owner), quantity, false);
       } else {
         long sourceNode = Orders.getNode(base, source);
         putLong(base, node + RANK, getLong(base, sourceNode + RANK));
@@ -355,68 +365,43 @@ final class OrderLinker {
     }
   }
 
-  private static void queueYoungOrder(long base, long order, long owner, int quantity) {
+  private static void queueYoungOrder(
+      long base, long order, long owner, int quantity, boolean isNear) {
     long rank = Orders.getNurseryRank(base, order, owner);
     BestOrders.offerOrder(base, order, rank);
-    queueNode(base, Orders.getNode(base, order), rank, quantity);
+    queueNode(base, Orders.getNode(base, order), rank, quantity, isNear);
   }
 
-  /** Appends {@code node} to its leaf if that is cached, and otherwise to the uncached list. */
-  private static void queueNode(long base, long node, long rank, int quantity) {
+  /**
+   * Makes {@code node} the last of its queue. See {@link PriceTotals#addToLeaf} for {@code isNear}.
+   */
+  static void queueNode(long base, long node, long rank, int quantity, boolean isNear) {
     putInt(base, node + RANK, rank);
-    long cached = getLong(base, PriceTrie.getCacheEntry(rank));
-    if ((int) cached == (int) rank) {
-      PriceTotals.addToTotal(base, cached >>> 32, PriceTotals.packOrder(quantity));
-      PriceTrie.appendNode(base, node, cached >>> 32);
-    } else {
-      long item = getLong(base, UNCACHED_BYTES);
-      putLong(base, item + UNCACHED_LIST, node | PriceTrie.getDirectoryEntry(rank) << 32);
-      putLong(base, UNCACHED_BYTES, item + ITEM_BYTES);
+    long cachedLeaf = PriceTrie.findCachedLeaf(base, rank);
+    long leaf = cachedLeaf != NULL ? cachedLeaf : PriceTrie.descendToLeaf(base, rank);
+    PriceTotals.addToLeaf(base, leaf, rank, PriceTotals.packOrder(quantity), isNear);
+    PriceTrie.appendNode(base, node, leaf);
+    if (cachedLeaf == NULL) {
+      PricePages.recordAppend(base, leaf, rank);
     }
   }
 
-  private void finishQueueing() {
-    long uncachedBytes = getLong(base, UNCACHED_BYTES);
-    if (uncachedBytes != 0) {
-      queueUncachedNodes(uncachedBytes);
-      putLong(base, UNCACHED_BYTES, 0);
+  private static void runLeafPass(long base, long survivorBytes, long entry) {
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      long order = getUnsignedInt(item, SURVIVOR_LIST);
+      long owner = Orders.getOwner(base, order);
+      long rank = Orders.getNurseryRank(base, order, owner);
+      long leaf = owner < QUEUED_BIT ? PriceTrie.findLeaf(base, rank) : NULL;
+      putInt(item, SURVIVOR_LEAVES, leaf);
+      putInt(entry, 0, leaf);
+      entry += Integer.BYTES;
     }
   }
 
-  private void queueUncachedNodes(long endItem) {
-    long base = this.base;
-    while (runDescentPass(base, endItem)) {}
-    prefetcher.consumeSum(runTailPrefetchPass(base, endItem));
-    for (long item = 0; item != endItem; item += ITEM_BYTES) {
-      long node = getUnsignedInt(base, item + UNCACHED_LIST);
-      long leaf = getUnsignedInt(base, item + UNCACHED_LIST + 4);
-      PriceTotals.addToTotal(
-          base, leaf, PriceTotals.packOrder(Orders.getQuantityOfNode(base, node)));
-      PriceTrie.appendNode(base, node, leaf);
-      pages.recordAppend(leaf, getUnsignedInt(base, node + RANK));
+  private static void runTailPass(long base, long survivorBytes, long entry) {
+    for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
+      putInt(entry, 0, getInt(base, getUnsignedInt(item, SURVIVOR_LEAVES) + PREVIOUS));
+      entry += Integer.BYTES;
     }
-  }
-
-  /** Descends one trie level for each uncached node, and returns whether any entry changed. */
-  private static boolean runDescentPass(long base, long endItem) {
-    long changes = 0;
-    for (long item = 0; item != endItem; item += ITEM_BYTES) {
-      long rank = getUnsignedInt(base, getUnsignedInt(base, item + UNCACHED_LIST) + RANK);
-      long entry = getUnsignedInt(base, item + UNCACHED_LIST + 4);
-      long child = PriceTrie.descendOnce(base, entry, rank);
-      putInt(base, item + UNCACHED_LIST + 4, child);
-      changes |= child ^ entry;
-    }
-    return changes != 0;
-  }
-
-  /** Loads the newest node of each uncached node's leaf. */
-  private static int runTailPrefetchPass(long base, long endItem) {
-    int sum = 0;
-    for (long item = 0; item != endItem; item += ITEM_BYTES) {
-      long leaf = getUnsignedInt(base, item + UNCACHED_LIST + 4);
-      sum += getInt(base, getUnsignedInt(base, leaf + PREVIOUS));
-    }
-    return sum;
   }
 }

@@ -1,11 +1,9 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookSnapshot.ENCODED_ORDER_BYTES;
 import static dev.novara.book.BookSnapshot.require;
 import static dev.novara.book.Layout.FIRM_LINKS;
 import static dev.novara.book.Layout.NULL;
-import static dev.novara.book.Layout.PREFETCH_LIST;
 import static dev.novara.protocol.OrderFlags.DAY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
@@ -32,7 +30,6 @@ final class OrderLoader {
   private final VenueControls controls;
   private final OrderSearch search;
   private final OrderStore store;
-  private final OrderLinker linker;
   private final PricePages pages;
   private final PassiveLimits limits;
   private final Prefetcher prefetcher;
@@ -47,14 +44,12 @@ final class OrderLoader {
       VenueControls controls,
       OrderSearch search,
       OrderStore store,
-      OrderLinker linker,
       PricePages pages,
       PassiveLimits limits) {
     this.base = base;
     this.controls = controls;
     this.search = search;
     this.store = store;
-    this.linker = linker;
     this.pages = pages;
     this.limits = limits;
     prefetcher = new Prefetcher(base);
@@ -105,13 +100,13 @@ final class OrderLoader {
       require(controls.hasFirm(firm) && id > 0, "an order has a field out of range");
       listBucket(index, firm, id);
     }
-    prefetcher.runPrefetchPass((long) count * Integer.BYTES);
+    prefetcher.loadLines();
   }
 
   private void listBucket(int index, int firm, long id) {
     long key = OrderTable.computeKey(base, firm, id);
     keys[index] = key;
-    putInt(base, (long) index * Integer.BYTES + PREFETCH_LIST, OrderTable.getHomeBucket(base, key));
+    prefetcher.addLine(OrderTable.getHomeBucket(base, key));
   }
 
   private void addOrders(int start, int count) {
@@ -127,9 +122,9 @@ final class OrderLoader {
           OrderTable.addOrder(base, OrderTable.getHomeBucket(base, key), key, quantity, owner);
       store.addToCounts(order, 1);
       orders[index] = order;
-      Prefetcher.writeNode(base, order, (long) index * Long.BYTES);
+      Prefetcher.writeNode(base, order, prefetcher.reserveEntries(Long.BYTES));
     }
-    prefetcher.runPrefetchPass((long) count * Long.BYTES);
+    prefetcher.loadLines();
   }
 
   private void queueOrders(int start, int count) {
@@ -143,7 +138,8 @@ final class OrderLoader {
       require(
           !limits.mayCross(rank) || search.findBestOrder(side ^ SELL) == NULL,
           "a bid crosses an ask");
-      linker.queueOrder(order, rank, Orders.getQuantity(base, order));
+      OrderLinker.queueNode(
+          base, Orders.getNode(base, order), rank, Orders.getQuantity(base, order), false);
       limits.extendBound(rank);
     }
   }
@@ -151,14 +147,14 @@ final class OrderLoader {
   /** Appends the orders with the first {@code count} keys to the firm's list. */
   private void listOrders(int firm, int count) {
     long base = this.base;
-    prefetcher.runPrefetchPass((long) count * Integer.BYTES);
+    prefetcher.loadLines();
     for (int index = 0; index < count; index++) {
       long order = OrderTable.findOrder(base, firm, keys[index]);
       require(order != NULL, "a firm lists an invalid id");
       orders[index] = Orders.getNode(base, order);
-      putInt(base, (long) index * Integer.BYTES + PREFETCH_LIST, orders[index] + FIRM_LINKS);
+      prefetcher.addLine(orders[index] + FIRM_LINKS);
     }
-    prefetcher.runPrefetchPass((long) count * Integer.BYTES);
+    prefetcher.loadLines();
     for (int index = 0; index < count; index++) {
       FirmTable.appendNode(base, orders[index], FirmTable.getRecord(firm));
     }

@@ -19,7 +19,6 @@ import static dev.novara.book.Layout.LISTED_BIT;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
-import static dev.novara.book.Layout.PREFETCH_LIST;
 import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.QUEUED_BIT;
 import static dev.novara.book.Layout.QUEUED_SHIFT;
@@ -92,9 +91,10 @@ final class OrderTable {
 
   /**
    * Sets each missed target to a record with its key in the home bucket or second in its nursery
-   * chain, or to NULL.
+   * chain, or to NULL. It then loads the next bucket, and returns the sum of those loads.
    */
-  static void runLookupPass(long base, long lastItem, long missBits) {
+  static int runLookupPass(long base, long lastItem, long missBits) {
+    int sum = 0;
     for (; missBits != 0; missBits &= missBits - 1) {
       long item = lastItem - (long) Long.numberOfTrailingZeros(missBits) * ITEM_BYTES;
       long bucket = getUnsignedInt(base, item + TARGET_BUCKETS);
@@ -106,36 +106,37 @@ final class OrderTable {
       long order = bucket + slot * ORDER_BYTES;
       long second = Nursery.getOrder(base, getUnsignedInt(base, item + TARGETS) + CHAIN);
       order += (second - order) & -countZero(getLong(base, second + KEY) ^ key);
-      putInt(base, item + TARGETS, order & -countZero(getLong(base, order + KEY) ^ key));
+      long hitCount = countZero(getLong(base, order + KEY) ^ key);
+      putInt(base, item + TARGETS, order & -hitCount);
+      sum += getInt(base, bucket + BUCKET_BYTES - hitCount * BUCKET_BYTES);
     }
+    return sum;
   }
 
-  /** Notes each survivor's bucket, appends it to the prefetch list, and returns that one's size. */
-  static long runSurvivorListingPass(long base, long survivorBytes, long prefetchBytes) {
+  /** Notes each survivor's bucket, and writes it to the prefetch list from {@code entry} on. */
+  static void runSurvivorListingPass(long base, long survivorBytes, long entry) {
     long bucketCount = getLong(base, BUCKET_COUNT);
     for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
       long order = getUnsignedInt(item, SURVIVOR_LIST);
       long bucket = computeHomeBucket(getLong(base, order + KEY), bucketCount);
       putInt(item, SURVIVOR_LIST + 4, bucket);
-      putInt(base, prefetchBytes + PREFETCH_LIST, bucket);
-      prefetchBytes += Integer.BYTES;
+      putInt(entry, 0, bucket);
+      entry += Integer.BYTES;
     }
-    return prefetchBytes;
   }
 
   /**
-   * Appends the node of each survivor's free record to the prefetch list, or the next bucket and
-   * its first node if there is none. Returns the list's size.
+   * Writes three references for each survivor to the prefetch list: its free record and that one's
+   * node, or the next bucket and its first node if there is none.
    */
-  static long runFreeNodeListingPass(long base, long survivorBytes, long prefetchBytes) {
+  static void runFreeNodeListingPass(long base, long survivorBytes, long entry) {
     for (long item = base; item != base + survivorBytes; item += ITEM_BYTES) {
       long bucket = getUnsignedInt(item, SURVIVOR_LIST + 4);
       long order = bucket + findFreeSlot(base, bucket) * ORDER_BYTES;
-      Prefetcher.writeNode(base, order, prefetchBytes);
-      putInt(base, prefetchBytes + PREFETCH_LIST + 8, order);
-      prefetchBytes += 3 * Integer.BYTES;
+      Prefetcher.writeNode(base, order, entry);
+      putInt(entry, 8, order);
+      entry += 3 * Integer.BYTES;
     }
-    return prefetchBytes;
   }
 
   /** Fills the first free record from the home {@code bucket} on. The caller links its node. */

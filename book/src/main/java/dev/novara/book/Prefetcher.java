@@ -10,7 +10,11 @@ import static dev.novara.book.Layout.PREFETCH_LIST;
 
 /** Loads the lines of the prefetch list in one round of cache misses. */
 final class Prefetcher {
+  /** The pass loads this many bytes of the list at a time. */
+  private static final int GROUP_BYTES = 32;
+
   private final long base;
+  private long sizeBytes;
 
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -20,11 +24,13 @@ final class Prefetcher {
     this.base = base;
   }
 
-  /** Writes both ends of the order's node, which can span two lines, at an offset of the list. */
-  static void writeNode(long base, long order, long offset) {
+  /**
+   * Writes both ends of the order's node, which can span two lines, to the list's {@code entry}.
+   */
+  static void writeNode(long base, long order, long entry) {
     long node = Orders.getNode(base, order);
-    putInt(base, offset + PREFETCH_LIST, node);
-    putInt(base, offset + PREFETCH_LIST + 4, node + NODE_BYTES - Integer.BYTES);
+    putInt(entry, 0, node);
+    putInt(entry, 4, node + NODE_BYTES - Integer.BYTES);
   }
 
   /** Uses {@code sum}, the result of other prefetching loads. */
@@ -32,22 +38,39 @@ final class Prefetcher {
     checksum += sum;
   }
 
+  /** Returns the address of the next {@code sizeBytes} of the list, which the caller fills. */
+  long reserveEntries(long sizeBytes) {
+    long address = base + PREFETCH_LIST + this.sizeBytes;
+    this.sizeBytes += sizeBytes;
+    return address;
+  }
+
+  void addLine(long reference) {
+    putInt(reserveEntries(Integer.BYTES), 0, reference);
+  }
+
+  /** Loads and removes all lines. */
+  void loadLines() {
+    checksum += runPrefetchPass(base, sizeBytes);
+    sizeBytes = 0;
+  }
+
   /** It has few instructions for each line, so that all misses fit in the reorder buffer. */
-  void runPrefetchPass(long prefetchBytes) {
-    long base = this.base;
-    putLong(base, prefetchBytes + PREFETCH_LIST, NULL);
-    putLong(base, prefetchBytes + PREFETCH_LIST + 8, NULL);
-    putLong(base, prefetchBytes + PREFETCH_LIST + 16, NULL);
-    putLong(base, prefetchBytes + PREFETCH_LIST + 24, NULL);
+  private static int runPrefetchPass(long base, long endOffset) {
+    putLong(base, endOffset + PREFETCH_LIST, NULL);
+    putLong(base, endOffset + PREFETCH_LIST + 8, NULL);
+    putLong(base, endOffset + PREFETCH_LIST + 16, NULL);
+    putLong(base, endOffset + PREFETCH_LIST + 24, NULL);
     int sum = 0;
     long first = base + PREFETCH_LIST;
-    for (long pair = first, end = first + ((prefetchBytes + 31) & -32); pair != end; pair += 32) {
+    long end = first + ((endOffset + GROUP_BYTES - 1) & -GROUP_BYTES);
+    for (long pair = first; pair != end; pair += GROUP_BYTES) {
       sum = loadPair(base, pair, sum);
       sum = loadPair(base, pair + 8, sum);
       sum = loadPair(base, pair + 16, sum);
       sum = loadPair(base, pair + 24, sum);
     }
-    checksum += sum;
+    return sum;
   }
 
   private static int loadPair(long base, long pair, int sum) {

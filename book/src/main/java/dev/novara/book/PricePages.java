@@ -1,19 +1,23 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.addToInt;
 import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.Layout.DIRECTORY;
 import static dev.novara.book.Layout.LEAF;
-import static dev.novara.book.Layout.LEAF_CACHE;
-import static dev.novara.book.Layout.LEAF_CACHE_ENTRIES;
+import static dev.novara.book.Layout.MAX_NARROW_LEAVES;
 import static dev.novara.book.Layout.MERGE_CANDIDATE_COUNT;
 import static dev.novara.book.Layout.NEXT;
 import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.OCCUPIED_LEAF_COUNT;
+import static dev.novara.book.Layout.PAGE_CACHE;
+import static dev.novara.book.Layout.PAGE_CACHE_ENTRIES;
 import static dev.novara.book.Layout.PAGE_HEADERS;
 import static dev.novara.book.Layout.PREVIOUS;
 import static dev.novara.book.Layout.RANK;
+import static dev.novara.book.Layout.SPLIT_BYTES;
 import static dev.novara.book.Layout.SPLIT_LIST;
 import static dev.novara.book.PriceTrie.DIGIT_BITS;
 import static dev.novara.book.PriceTrie.DIRECTORY_SHIFT;
@@ -33,9 +37,6 @@ import static dev.novara.book.PriceTrie.PAGE_BYTES;
 final class PricePages {
   /** A leaf with several prices is split when it has more orders. It bounds a search's work. */
   static final int MAX_LEAF_ORDERS = 16;
-
-  /** Replaces {@link #MAX_LEAF_ORDERS} while most of the pool is free. */
-  private static final int PREFERRED_LEAF_ORDERS = 8;
 
   static final int MAX_MERGED_ORDERS = 12;
 
@@ -60,7 +61,6 @@ final class PricePages {
   private long unusedPage;
   private long freePage;
   private int usedCount;
-  private long splitBytes;
 
   PricePages(long base, Layout layout, int capacity) {
     maxDirtyCount = PriceTotals.getMaxDirtyCount(capacity);
@@ -78,7 +78,7 @@ final class PricePages {
   private static long countPages(int capacity, long orderCount) {
     long pageCount = 0;
     for (int shift = DIRECTORY_SHIFT;
-        shift > 0 && orderCount > PREFERRED_LEAF_ORDERS;
+        shift > 0 && orderCount > MAX_LEAF_ORDERS;
         shift -= DIGIT_BITS) {
       long levelCount =
           orderCount / (MAX_MERGED_ORDERS + 1) + PriceTotals.getMaxDirtyCount(capacity);
@@ -94,10 +94,10 @@ final class PricePages {
   /** Builds an empty trie in zeroed memory. */
   void initialize() {
     putInt(base, PAGE_HEADERS, layout.pagesEnd);
+    putInt(base, MAX_NARROW_LEAVES, 2L * maxDirtyCount);
     unusedPage = layout.firstDynamicPage;
     freePage = NULL;
     usedCount = 0;
-    splitBytes = 0;
     long middleLevel = DIRECTORY + 256 * PAGE_BYTES;
     for (long leaf = DIRECTORY; leaf != middleLevel; leaf += ENTRY_BYTES) {
       PriceTotals.initializeLeaf(base, leaf, false);
@@ -110,8 +110,8 @@ final class PricePages {
       long parent = getRoot(index / 8) + (long) index * ENTRY_BYTES;
       PriceTrie.attachPage(base, parent, ROOT_SHIFT, middleLevel + (long) index * PAGE_BYTES);
     }
-    for (long index = 0; index < LEAF_CACHE_ENTRIES; index++) {
-      putLong(base, LEAF_CACHE + index * Long.BYTES, PriceTrie.NO_RANK);
+    for (long index = 0; index < PAGE_CACHE_ENTRIES; index++) {
+      putLong(base, PAGE_CACHE + index * Long.BYTES, PriceTrie.NO_RANK);
     }
   }
 
@@ -124,18 +124,13 @@ final class PricePages {
     return usedCount;
   }
 
-  /** Returns the count of orders above which a leaf with several prices is split. */
-  private int getMaxLeafOrders() {
-    return usedCount < spareCount ? PREFERRED_LEAF_ORDERS : MAX_LEAF_ORDERS;
-  }
-
   /** Caches {@code leaf}, or lists it for a split, after it has got an order with {@code rank}. */
-  void recordAppend(long leaf, long rank) {
+  static void recordAppend(long base, long leaf, long rank) {
     if (PriceTotals.hasSinglePrice(base, leaf)) {
-      putLong(base, PriceTrie.getCacheEntry(rank), rank | leaf << 32);
-    } else if (PriceTotals.getOrderCount(base, leaf) > getMaxLeafOrders()) {
-      putInt(base, SPLIT_LIST + splitBytes, rank);
-      splitBytes += Integer.BYTES;
+      PriceTrie.cachePage(base, leaf, rank);
+    } else if (PriceTotals.getOrderCount(base, leaf) > MAX_LEAF_ORDERS) {
+      putInt(base, SPLIT_LIST + getUnsignedInt(base, SPLIT_BYTES), rank);
+      addToInt(base, SPLIT_BYTES, Integer.BYTES);
     }
   }
 
@@ -143,18 +138,19 @@ final class PricePages {
   void reshapePages() {
     PriceTotals.runFlushPass(base, maxDirtyCount);
     reclaimPages();
-    for (long offset = 0; offset != splitBytes; offset += Integer.BYTES) {
+    for (long offset = 0; offset != getInt(base, SPLIT_BYTES); offset += Integer.BYTES) {
       splitLeaves(getUnsignedInt(base, SPLIT_LIST + offset));
       reclaimPages();
     }
-    splitBytes = 0;
+    putInt(base, SPLIT_BYTES, 0);
   }
 
   private void reclaimPages() {
     while (getInt(base, MERGE_CANDIDATE_COUNT)
         > Math.max(0, spareCount + INSPECTIONS_PER_PAGE * (spareCount - usedCount))) {
       long entry = PriceTotals.pollMergeCandidate(base);
-      if (canMergePage(PriceTrie.getPage(base, entry))) {
+      // A dirty entry is offered again when it is flushed.
+      if (!PriceTotals.isDirty(base, entry) && canMergePage(PriceTrie.getPage(base, entry))) {
         mergePage(entry);
         PriceTotals.offerMergeCandidate(base, PriceTrie.getParent(base, entry));
       }
@@ -172,8 +168,7 @@ final class PricePages {
   }
 
   private void splitIfFull(long leaf, int shift) {
-    int maxCount = getMaxLeafOrders();
-    if (shift == 0 || countOrders(leaf, maxCount) <= maxCount) {
+    if (shift == 0 || countOrders(leaf, MAX_LEAF_ORDERS) <= MAX_LEAF_ORDERS) {
       return;
     }
     long page = allocatePage();
@@ -193,6 +188,8 @@ final class PricePages {
     }
     // The parent is set last, so that the appends leave the ancestors' masks unchanged.
     PriceTrie.attachPage(base, leaf, shift, page);
+    PriceTrie.markSplit(base, leaf);
+    addToInt(base, OCCUPIED_LEAF_COUNT, -1);
     PriceTotals.offerMergeCandidate(base, leaf);
     for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
       splitIfFull(child, shift - DIGIT_BITS);
@@ -233,10 +230,10 @@ final class PricePages {
   private void mergePage(long parent) {
     long page = PriceTrie.getPage(base, parent);
     if (PriceTrie.getShift(base, parent) == DIGIT_BITS) {
-      long firstRank = computeFirstRank(parent);
-      for (long rank = firstRank; rank < firstRank + 16; rank++) {
-        putLong(base, PriceTrie.getCacheEntry(rank), PriceTrie.NO_RANK);
-      }
+      putLong(
+          base,
+          PriceTrie.getCacheEntry(PriceTrie.computeFirstRank(base, parent)),
+          PriceTrie.NO_RANK);
     }
     long last = parent;
     for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
@@ -250,6 +247,8 @@ final class PricePages {
     }
     putInt(base, last + NEXT, parent);
     putInt(base, parent + PREVIOUS, last);
+    int childCount = Integer.bitCount(getInt(base, PriceTrie.getHeader(base, page)));
+    addToInt(base, OCCUPIED_LEAF_COUNT, Integer.signum(childCount) - childCount);
     putLong(base, PriceTrie.getHeader(base, page), 0);
     putInt(base, page, freePage);
     freePage = page;
@@ -264,13 +263,5 @@ final class PricePages {
       count += Integer.signum(Orders.getQuantityOfNode(base, node));
     }
     return count;
-  }
-
-  private long computeFirstRank(long entry) {
-    long rank = 0;
-    for (; entry >= layout.firstDynamicPage; entry = PriceTrie.getParent(base, entry)) {
-      rank |= (long) PriceTrie.getDigit(entry) << PriceTrie.getShift(base, entry);
-    }
-    return rank | ((entry - DIRECTORY) / ENTRY_BYTES) << DIRECTORY_SHIFT;
   }
 }

@@ -15,13 +15,16 @@ import static dev.novara.book.Layout.LEAF;
 import static dev.novara.book.Layout.MERGE_CANDIDATE_COUNT;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.PREVIOUS;
+import static dev.novara.book.Layout.QUEUED_QUANTITIES;
+import static dev.novara.book.Layout.RANK;
 
 /**
  * The quantity and the count of the queued orders under each entry of the {@link PriceTrie}. A
- * leaf's total is exact but for the tombstones of the {@link RemovalLog}. Its first change marks it
- * <i>dirty</i> and queues it with its earlier total, and the parent gets the difference only when
- * the entry leaves that queue. So the changes of busy prices never reach an ancestor, and a bounded
- * flush makes all totals exact.
+ * leaf's total is exact but for the tombstones of the {@link RemovalLog}. The first change of an
+ * entry marks it <i>dirty</i> and queues it with its earlier total, and the parent gets the
+ * difference only when the entry leaves that queue. So the changes of busy prices never reach an
+ * ancestor, and a bounded flush makes all totals exact. In a wide trie a leaf would mostly leave
+ * the queue after one change, so its parent gets each change at once.
  *
  * <pre>
  * bit 0  dirty    bit 1  the leaf has a single price    2-56  quantity    57-63  count modulo 128
@@ -87,8 +90,37 @@ final class PriceTotals {
     return (getLong(base, entry + TOTAL) & (ONE_ORDER - 1)) >>> QUANTITY_SHIFT;
   }
 
-  static void addToTotal(long base, long entry, long delta) {
+  /** Returns the quantity of the four entries from {@code entry} on. */
+  static long sumFourQuantities(long base, long entry) {
+    long field = base + entry + TOTAL;
+    long sum =
+        (getLong(field, 0) >>> QUANTITY_SHIFT)
+            + (getLong(field, PriceTrie.ENTRY_BYTES) >>> QUANTITY_SHIFT)
+            + (getLong(field, 2 * PriceTrie.ENTRY_BYTES) >>> QUANTITY_SHIFT)
+            + (getLong(field, 3 * PriceTrie.ENTRY_BYTES) >>> QUANTITY_SHIFT);
+    return sum & ((ONE_ORDER >>> QUANTITY_SHIFT) - 1);
+  }
+
+  /** Returns the quantity of all leaves of {@code side}, which needs no flush. */
+  static long getSideQuantity(long base, int side) {
+    return getQuantity(base, QUEUED_QUANTITIES - TOTAL + (long) side * Long.BYTES);
+  }
+
+  /**
+   * {@code leaf} covers {@code rank}.
+   *
+   * @param isNear whether the leaf will probably change again soon
+   */
+  static void addToLeaf(long base, long leaf, long rank, long delta, boolean isNear) {
+    long sideTotal = QUEUED_QUANTITIES + (rank >>> 31) * Long.BYTES;
+    putLong(base, sideTotal, getLong(base, sideTotal) + delta);
+    long entry = leaf;
     long total = getLong(base, entry + TOTAL);
+    if ((total & DIRTY) == 0 && !isNear && PriceTrie.isWide(base)) {
+      putLong(base, leaf + TOTAL, total + delta);
+      entry = PriceTrie.getParent(base, leaf);
+      total = getLong(base, entry + TOTAL);
+    }
     if ((total & DIRTY) == 0) {
       total |= DIRTY;
       long tail = getUnsignedInt(base, DIRTY_TAIL);
@@ -100,7 +132,8 @@ final class PriceTotals {
   }
 
   static void addToNodeLeaf(long base, long node, long delta) {
-    addToTotal(base, getUnsignedInt(base, node + LEAF), delta);
+    addToLeaf(
+        base, getUnsignedInt(base, node + LEAF), getUnsignedInt(base, node + RANK), delta, false);
   }
 
   /** Adds an order that the total of the leaf's parent already has. */
@@ -129,6 +162,9 @@ final class PriceTotals {
         tail = (tail + newDirtyBit * RING_ITEM_BYTES) & (RING_BYTES - 1);
         putLong(base, parent + TOTAL, parentTotal + newDirtyBit + delta);
         offerMergeCandidate(base, parent);
+      }
+      if (!PriceTrie.isLeaf(base, entry)) {
+        offerMergeCandidate(base, entry);
       }
     }
     putInt(base, DIRTY_HEAD, head);

@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.addToInt;
 import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.getUnsignedInt;
@@ -7,12 +8,15 @@ import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.Layout.DIRECTORY;
 import static dev.novara.book.Layout.LEAF;
-import static dev.novara.book.Layout.LEAF_CACHE;
-import static dev.novara.book.Layout.LEAF_CACHE_ENTRIES;
+import static dev.novara.book.Layout.MAX_NARROW_LEAVES;
 import static dev.novara.book.Layout.NEXT;
 import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.OCCUPIED_LEAF_COUNT;
+import static dev.novara.book.Layout.PAGE_CACHE;
+import static dev.novara.book.Layout.PAGE_CACHE_ENTRIES;
 import static dev.novara.book.Layout.PAGE_HEADERS;
 import static dev.novara.book.Layout.PREVIOUS;
+import static dev.novara.book.Layout.TABLE;
 
 /**
  * A 16-way burst trie over ranks, with one root for each side, so that the sides may cross. The
@@ -22,7 +26,8 @@ import static dev.novara.book.Layout.PREVIOUS;
  *
  * <pre>
  * 0  leaf: newest order; inner entry: next merge candidate
- * 4  leaf: oldest order; inner entry: its page, plus a quarter of the rank bits that it spans
+ * 4  leaf: oldest order; inner entry: its page, plus a quarter of the rank bits that it spans,
+ *    plus 8 if an entry of that page has been split
  * 8  the word of {@link PriceTotals}
  * </pre>
  */
@@ -36,12 +41,18 @@ final class PriceTrie {
   /** The count of rank bits that an entry of the directory spans. */
   static final int DIRECTORY_SHIFT = 20;
 
-  /** The rank of a sell order with the price 0. It marks an unused entry of the leaf cache. */
+  /** The rank of a sell order with the price 0. It marks an unused entry of the page cache. */
   static final long NO_RANK = 0x8000_0000L;
 
   private static final int SPAN_MASK = 7;
+  private static final int SPLIT_CHILD_BIT = 8;
 
   private PriceTrie() {}
+
+  /** Returns whether the occupied leaves are too many for the queue of dirty entries. */
+  static boolean isWide(long base) {
+    return getInt(base, OCCUPIED_LEAF_COUNT) > getInt(base, MAX_NARROW_LEAVES);
+  }
 
   static long toRank(long price, long side) {
     return price ^ (Integer.MAX_VALUE + side);
@@ -62,8 +73,21 @@ final class PriceTrie {
   }
 
   static long getCacheEntry(long rank) {
-    long index = Integer.rotateLeft((int) rank, 1) & (LEAF_CACHE_ENTRIES - 1);
-    return index * Long.BYTES + LEAF_CACHE;
+    long index = (rank >>> (DIGIT_BITS - 1) & (PAGE_CACHE_ENTRIES - 2)) | rank >>> 31;
+    return index * Long.BYTES + PAGE_CACHE;
+  }
+
+  /** Returns the single-price leaf of {@code rank} if its page is cached, and otherwise NULL. */
+  static long findCachedLeaf(long base, long rank) {
+    long cached = getLong(base, getCacheEntry(rank));
+    return (int) cached == (int) (rank >>> DIGIT_BITS)
+        ? (cached >>> 32) + (rank & 15) * ENTRY_BYTES
+        : NULL;
+  }
+
+  /** {@code leaf} is the single-price leaf of {@code rank}. */
+  static void cachePage(long base, long leaf, long rank) {
+    putLong(base, getCacheEntry(rank), rank >>> DIGIT_BITS | (leaf & -PAGE_BYTES) << 32);
   }
 
   static long getDirectoryEntry(long rank) {
@@ -89,6 +113,12 @@ final class PriceTrie {
     putInt(base, getHeader(base, page) + PARENT, entry);
   }
 
+  /** Records that {@code entry} is no leaf, so that a descent reads the entries of its page. */
+  static void markSplit(long base, long entry) {
+    long link = getParent(base, entry) + NEXT;
+    putInt(base, link, getInt(base, link) | SPLIT_CHILD_BIT);
+  }
+
   /** Returns the header of the page that holds {@code entry}. */
   static long getHeader(long base, long entry) {
     return getUnsignedInt(base, PAGE_HEADERS) + (entry >>> 8) * HEADER_BYTES;
@@ -99,28 +129,49 @@ final class PriceTrie {
     return getUnsignedInt(base, getHeader(base, entry) + PARENT);
   }
 
+  /** Returns the least rank that {@code entry} covers. It must be in the directory or below it. */
+  static long computeFirstRank(long base, long entry) {
+    long rank = 0;
+    while (entry >= TABLE) {
+      long parent = getParent(base, entry);
+      rank |= (long) getDigit(entry) << (getShift(base, parent) - DIGIT_BITS);
+      entry = parent;
+    }
+    return rank | ((entry - DIRECTORY) / ENTRY_BYTES) << DIRECTORY_SHIFT;
+  }
+
+  /** Returns the last entry of the page that holds {@code entry}. */
+  static long getLastEntry(long entry) {
+    return entry | (PAGE_BYTES - ENTRY_BYTES);
+  }
+
   static int getDigit(long entry) {
     return (int) entry >>> 4 & 15;
   }
 
-  /** Returns the child of {@code entry} that covers {@code rank}, or {@code entry} if a leaf. */
+  /** Returns the child of the inner {@code entry} that covers {@code rank}. */
   static long descendOnce(long base, long entry, long rank) {
-    long link = getUnsignedInt(base, entry + NEXT);
-    long span = link & SPAN_MASK;
-    long child = (link & -PAGE_BYTES) + ((rank << 8 >>> (span * DIGIT_BITS)) & 0xF0);
-    return entry + ((child - entry) & (-span >> 63));
+    return getChild(getUnsignedInt(base, entry + NEXT), rank);
   }
 
   static long findLeaf(long base, long rank) {
-    long cached = getLong(base, getCacheEntry(rank));
-    if ((int) cached == (int) rank) {
-      return cached >>> 32;
-    }
+    long leaf = findCachedLeaf(base, rank);
+    return leaf != NULL ? leaf : descendToLeaf(base, rank);
+  }
+
+  /** It does not read the leaf, which would miss the caches, unless a sibling has been split. */
+  static long descendToLeaf(long base, long rank) {
     long entry = getDirectoryEntry(rank);
-    while (!isLeaf(base, entry)) {
-      entry = descendOnce(base, entry, rank);
+    long link = getUnsignedInt(base, entry + NEXT);
+    while ((link & SPAN_MASK) != 0) {
+      entry = getChild(link, rank);
+      link = (link & SPLIT_CHILD_BIT) == 0 ? 0 : getUnsignedInt(base, entry + NEXT);
     }
     return entry;
+  }
+
+  private static long getChild(long link, long rank) {
+    return (link & -PAGE_BYTES) + ((rank << 8 >>> ((link & SPAN_MASK) * DIGIT_BITS)) & 0xF0);
   }
 
   /** Returns the side's first occupied leaf after the leaf {@code entry}, or NULL. */
@@ -144,17 +195,27 @@ final class PriceTrie {
     }
   }
 
+  /** Returns a bit for each occupied leaf after {@code leaf} in its page, or 0 if any is split. */
+  static int getLaterLeaves(long base, long leaf) {
+    long header = getHeader(base, leaf);
+    boolean hasSplit =
+        (getInt(base, getUnsignedInt(base, header + PARENT) + NEXT) & SPLIT_CHILD_BIT) != 0;
+    return hasSplit ? 0 : getInt(base, header) & (-2 << getDigit(leaf));
+  }
+
   static void appendNode(long base, long node, long leaf) {
     long previous = getUnsignedInt(base, leaf + PREVIOUS);
     putInt(base, node + LEAF, leaf);
     Orders.insertLinks(base, node, previous, leaf);
     if (previous == leaf) {
+      addToInt(base, OCCUPIED_LEAF_COUNT, 1);
       toggleOccupancy(base, leaf);
     }
   }
 
   static void unlinkNode(long base, long node) {
     if (Orders.removeLinks(base, node)) {
+      addToInt(base, OCCUPIED_LEAF_COUNT, -1);
       toggleOccupancy(base, getUnsignedInt(base, node + LEAF));
     }
   }

@@ -1,7 +1,10 @@
 package dev.novara.book;
 
 import static dev.novara.book.BookMemory.getInt;
+import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.getUnsignedInt;
+import static dev.novara.book.BookMemory.putLong;
+import static dev.novara.book.Layout.KEY_TOTALS;
 import static dev.novara.book.Layout.NEXT;
 import static dev.novara.book.Layout.RANK;
 import static dev.novara.book.PriceTrie.DIGIT_BITS;
@@ -19,9 +22,8 @@ final class RangeTotals {
   private static final int MAX_ENTRIES_WITHOUT_FLUSH = 48;
 
   private final long base;
-  private final long[] totals = new long[Long.SIZE];
 
-  /** A bit for each key with a quantity. The other elements of {@link #totals} are undefined. */
+  /** A bit for each key with a quantity. The totals of the other keys are undefined. */
   private long keyBits;
 
   private long sum;
@@ -35,6 +37,11 @@ final class RangeTotals {
 
   private int remainingEntryCount;
 
+  /** Whether each quantity is taken to be positive, and whole pages are only counted. */
+  private boolean isCounting;
+
+  private int occupiedCount;
+
   RangeTotals(long base) {
     this.base = base;
   }
@@ -44,11 +51,7 @@ final class RangeTotals {
    * their low 6 bits. Returns a mask of those low bits for the keys that have a quantity.
    */
   long readTotals(int side, int shift, long firstKey, long lastKey) {
-    long lowPriceRank = PriceTrie.toRank(firstKey << shift, side);
-    long highPriceRank = PriceTrie.toRank(((lastKey + 1) << shift) - 1, side);
-    minRank = Math.min(lowPriceRank, highPriceRank);
-    maxRank = Math.max(lowPriceRank, highPriceRank);
-    keyShift = shift;
+    setRange(side, shift, firstKey, lastKey, false);
     if (shift != 0) {
       if (PriceTotals.getDirtyCount(base) > MAX_CHEAP_FLUSH_COUNT
           && tryAddRange(0, MAX_ENTRIES_WITHOUT_FLUSH)) {
@@ -60,6 +63,17 @@ final class RangeTotals {
     return keyBits;
   }
 
+  /**
+   * Returns at least the count of the bits that {@link #readTotals} would return for the queued
+   * orders. It reads the pages' occupancy, which includes tombstones, and needs no exact total.
+   */
+  int countOccupiedKeys(int side, int shift, long firstKey, long lastKey) {
+    setRange(side, shift, firstKey, lastKey, true);
+    occupiedCount = 0;
+    tryAddRange(shift, Integer.MAX_VALUE);
+    return occupiedCount + Long.bitCount(keyBits);
+  }
+
   /** Returns the quantity of all keys that were read. */
   long getSum() {
     return sum;
@@ -67,7 +81,16 @@ final class RangeTotals {
 
   /** Returns the quantity of the key with the low bits {@code index}. */
   long getTotal(int index) {
-    return totals[index];
+    return getLong(base, KEY_TOTALS + (long) index * Long.BYTES);
+  }
+
+  private void setRange(int side, int shift, long firstKey, long lastKey, boolean isCounting) {
+    long lowPriceRank = PriceTrie.toRank(firstKey << shift, side);
+    long highPriceRank = PriceTrie.toRank(((lastKey + 1) << shift) - 1, side);
+    minRank = Math.min(lowPriceRank, highPriceRank);
+    maxRank = Math.max(lowPriceRank, highPriceRank);
+    keyShift = shift;
+    this.isCounting = isCounting;
   }
 
   /** Returns false if it would visit more than {@code maxEntryCount} entries. */
@@ -97,7 +120,7 @@ final class RangeTotals {
   private void addEntry(long entry, int shift, long rank) {
     boolean isLeaf = PriceTrie.isLeaf(base, entry);
     if (shift <= (isLeaf ? keyShift : innerTotalShift)) {
-      addQuantity(rank, PriceTotals.getQuantity(base, entry));
+      addQuantity(rank, isCounting ? 1 : PriceTotals.getQuantity(base, entry));
     } else if (isLeaf) {
       addOrders(entry);
     } else {
@@ -112,15 +135,14 @@ final class RangeTotals {
     int lastDigit = (int) Math.min(15, (maxRank - pageRank) >>> shift);
     int mask =
         getInt(base, PriceTrie.getHeader(base, page)) & -1 << firstDigit & ~(-2 << lastDigit);
-    if (shift + 2 == innerTotalShift) {
-      addQuads(page, (mask | mask >> 1 | mask >> 2 | mask >> 3) & 0x1111, shift, pageRank);
-    } else if (shift == innerTotalShift) {
-      remainingEntryCount -= Integer.bitCount(mask);
-      for (; mask != 0; mask &= mask - 1) {
-        long digit = Integer.numberOfTrailingZeros(mask);
-        addQuantity(
-            pageRank + (digit << shift), PriceTotals.getQuantity(base, page + digit * ENTRY_BYTES));
-      }
+    boolean hasQuads = shift + 2 == innerTotalShift;
+    int keyMask = hasQuads ? (mask | mask >> 1 | mask >> 2 | mask >> 3) & 0x1111 : mask;
+    if (isCounting && shift <= keyShift) {
+      occupiedCount += Integer.bitCount(keyMask);
+    } else if (hasQuads) {
+      addQuads(page, keyMask, pageRank);
+    } else if (shift == innerTotalShift && shift == keyShift) {
+      addSingles(page, keyMask, pageRank);
     } else {
       for (; mask != 0 && --remainingEntryCount >= 0; mask &= mask - 1) {
         long digit = Integer.numberOfTrailingZeros(mask);
@@ -129,19 +151,36 @@ final class RangeTotals {
     }
   }
 
-  /** Adds the four entries from each digit of {@code mask} on, which make up one key. */
-  private void addQuads(long page, int mask, int shift, long pageRank) {
+  /** Adds the entries with the digits of {@code mask}, each of which is one key. */
+  private void addSingles(long page, int mask, long pageRank) {
     long base = this.base;
+    int firstIndex = getIndex(pageRank);
+    long bits = 0;
+    long pageSum = 0;
     for (; mask != 0; mask &= mask - 1) {
-      long digit = Integer.numberOfTrailingZeros(mask);
-      long entry = page + digit * ENTRY_BYTES;
-      addQuantity(
-          pageRank + (digit << shift),
-          PriceTotals.getQuantity(base, entry)
-              + PriceTotals.getQuantity(base, entry + ENTRY_BYTES)
-              + PriceTotals.getQuantity(base, entry + 2 * ENTRY_BYTES)
-              + PriceTotals.getQuantity(base, entry + 3 * ENTRY_BYTES));
+      int digit = Integer.numberOfTrailingZeros(mask);
+      long quantity = PriceTotals.getQuantity(base, page + (long) digit * ENTRY_BYTES);
+      pageSum += quantity;
+      bits |= storeTotal(firstIndex ^ digit, quantity);
     }
+    sum += pageSum;
+    keyBits |= bits;
+  }
+
+  /** Adds the four entries from each digit of {@code mask} on, which make up one key. */
+  private void addQuads(long page, int mask, long pageRank) {
+    long base = this.base;
+    int firstIndex = getIndex(pageRank);
+    long bits = 0;
+    long pageSum = 0;
+    for (; mask != 0; mask &= mask - 1) {
+      int digit = Integer.numberOfTrailingZeros(mask);
+      long quantity = PriceTotals.sumFourQuantities(base, page + (long) digit * ENTRY_BYTES);
+      pageSum += quantity;
+      bits |= storeTotal(firstIndex ^ digit >> 2, quantity);
+    }
+    sum += pageSum;
+    keyBits |= bits;
   }
 
   private void addOrders(long leaf) {
@@ -155,9 +194,19 @@ final class RangeTotals {
   }
 
   private void addQuantity(long rank, long quantity) {
-    int index = (PriceTrie.toPrice((int) rank) >> keyShift) & (Long.SIZE - 1);
-    totals[index] = (totals[index] & -(keyBits >>> index & 1)) + quantity;
+    int index = getIndex(rank);
     sum += quantity;
-    keyBits |= -quantity >>> 63 << index;
+    keyBits |= storeTotal(index, (getTotal(index) & -(keyBits >>> index & 1)) + quantity);
+  }
+
+  /** Returns the key's bit, or 0 if it has no quantity. */
+  private long storeTotal(int index, long quantity) {
+    putLong(base, KEY_TOTALS + (long) index * Long.BYTES, quantity);
+    return -quantity >>> 63 << index;
+  }
+
+  /** Returns the low bits of the key of {@code rank}. Those of a bid are the rank's, inverted. */
+  private int getIndex(long rank) {
+    return (PriceTrie.toPrice((int) rank) >> keyShift) & (Long.SIZE - 1);
   }
 }

@@ -153,9 +153,10 @@ final class LazyLinkTest {
         .isEqualTo(ResultCode.ACCEPTED);
   }
 
-  @Test
-  void horizonsMoveAheadOfADriftingPriceAndLeaveTheBacklog() {
-    try (var generator = new FlowGenerator(FlowShape.parse("drift=1e-4"));
+  @ParameterizedTest
+  @ValueSource(strings = {"drift=1e-4", "drift=0.06,spread=15000,mid=5e6,resting=15e4,recent=0.7"})
+  void horizonsMoveAheadOfADriftingPriceAndLeaveTheBacklog(String shape) {
+    try (var generator = new FlowGenerator(FlowShape.parse(shape));
         var driftingBook = new OrderBook(generator.getBook().getSettings())) {
       driftingBook.applyAll(generator.generatePreload());
       StepBatch steps = generator.generateRounds(10_000);

@@ -103,8 +103,10 @@ class OrderBookShapeTest {
         driver.book.commit();
         driver.applyLimit(1, BUY, 1 + index * priceStride, clusterSize);
       }
+      driver.book.commit();
       assertThat(driver.book.getRestingOrderCount()).isZero();
       assertThat(driver.book.getPageCount()).isBetween(1, 100);
+      assertThat(driver.book.getOccupiedLeafCount()).isZero();
     }
   }
 

@@ -226,7 +226,8 @@ public final class RoundEngine implements Agent {
       sweeper.readTails();
       previousSweepNanos = startNanos;
     }
-    // Here it runs while the tails are still being loaded.
+    // Here they run while the tails are still being loaded.
+    book.prefetchMakers();
     int allowance = stepWords == null ? getStepAllowance(startNanos) : 0;
     boolean hasRequests =
         sweeper.findOpenLanes(
