@@ -3,6 +3,7 @@ package dev.novara.bench.load;
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
+import dev.novara.sequencer.round.Variants;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.Agent;
@@ -34,7 +35,7 @@ final class RoundTimeline implements NanoClock, Agent {
       long nextNanos) {}
 
   private static final int CYCLE_WORDS = 9;
-  private static final int MAX_CYCLE_COUNT = 1 << 22;
+  private static final int MAX_CYCLE_COUNT = 1 << 23;
   private static final int READS_PER_ROUND = 4;
   private static final int READ_INDEX_MASK = 7;
 
@@ -111,7 +112,8 @@ final class RoundTimeline implements NanoClock, Agent {
 
   private void recordCycle(boolean isRound, long stepCount) {
     int lastIndex = (readCount - 1) & READ_INDEX_MASK;
-    int sweepIndex = isRound ? (readCount - READS_PER_ROUND) & READ_INDEX_MASK : 0;
+    int sweepIndex =
+        isRound ? (readCount - READS_PER_ROUND - Variants.extraReadCount) & READ_INDEX_MASK : 0;
     long commitNanos = readNanos[lastIndex];
     words[wordCount++] = readNanos[0];
     words[wordCount++] = readNanos[sweepIndex];

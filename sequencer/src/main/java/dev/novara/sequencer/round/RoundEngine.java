@@ -47,7 +47,9 @@ public final class RoundEngine implements Agent {
   private final RoundCounters counters;
   private final ResponseSampler responseSampler = new ResponseSampler();
   private final CacheWarmer warmer;
-  private final RoundPlanner planner;
+  private RoundPlanner planner;
+  private final RoundPlanner[] planners = new RoundPlanner[Variants.NAMES.length];
+  private long slice;
   private final LaneClassifier classifier;
   private final RoundTiming timing;
   private final int boundNanos;
@@ -102,7 +104,8 @@ public final class RoundEngine implements Agent {
     decision = new DecisionWriter(control, clock, counters, trace);
     seatWriter = new SeatWriter(control, seat, decision, clock);
     sweeper = new LaneSweeper(control, laneAddresses, seat);
-    planner = new RoundPlanner(timing);
+    java.util.Arrays.setAll(planners, _ -> new RoundPlanner(timing));
+    planner = planners[0];
     classifier = new LaneClassifier(laneAddresses.length);
     firmGate = new FirmGate(book.getControls(), sweeper.getTables(), boundNanos);
     buffer = new RoundBuffer(control.getMemory(), book.getRecords(), firmGate);
@@ -205,6 +208,12 @@ public final class RoundEngine implements Agent {
       planner.recordFinish(startNanos - respondedNanos);
       respondedNanos = 0;
     }
+    if (startNanos >> 20 != slice) {
+      slice = startNanos >> 20;
+      planner = planners[Variants.getIndex(startNanos)];
+      Variants.current = Variants.VALUES[Variants.getIndex(startNanos)];
+    }
+    Variants.extraReadCount = 0;
     if (planner.isStalled(startNanos - decision.getCutoffNanos())) {
       recoverFromStall();
       if (state != State.SERVING) {
@@ -223,6 +232,9 @@ public final class RoundEngine implements Agent {
     if (isQuietRound) {
       sweeper.readTails(classifier.getQuietLanes());
     } else {
+      if (Variants.get('p') != 0) {
+        sweeper.loadNextSlots(Variants.get('p'));
+      }
       sweeper.readTails();
       previousSweepNanos = startNanos;
     }
@@ -265,6 +277,9 @@ public final class RoundEngine implements Agent {
   private void runRound(long startNanos, int allowance, boolean isDryRun) {
     long cutoffNanos = decision.getCutoffNanos();
     int capacity = planner.getListCapacity(startNanos - cutoffNanos);
+    if (Variants.get('l') != 0) {
+      capacity = Math.max(capacity, 32);
+    }
     int maxCount = Math.min(capacity, allowance);
     long lanesAddress = isDryRun ? warmer.selectRequests(startNanos) : sweeper.getLanesAddress();
     int selectedCount =
@@ -272,7 +287,30 @@ public final class RoundEngine implements Agent {
     int openCount = buffer.loadRequests(lanesAddress, selectedCount, cutoffNanos);
     // This read follows the sweep, so no step's time precedes its request, even after a preemption.
     long loadedNanos = clock.nanoTime();
+    if (Variants.get('l') != 0 && !isDryRun) {
+      long ageLimitNanos = loadedNanos + Variants.get('l') - timing.commitAgeNanos();
+      int takerCost = Variants.get('t') * planner.getTakerCost() / 2;
+      if (ageLimitNanos + planner.predictApplyNanos(openCount + 2 * takerCost) > cutoffNanos) {
+        long requiredNanos =
+            ageLimitNanos + planner.predictApplyNanos(openCount + takerCost * buffer.countTakers());
+        if (requiredNanos > cutoffNanos) {
+          Variants.extraReadCount = 1;
+          long freeNanos = buffer.findOldestNanos() - 33;
+          requiredNanos = Math.min(Math.max(requiredNanos, freeNanos), startNanos - 100);
+          if (Variants.get('n') != 0) {
+            seatWriter.tryMoveSilently(requiredNanos, loadedNanos, book.getLastStep());
+          } else {
+            seatWriter.tryCommit(requiredNanos, loadedNanos, book.getLastStep(), 0);
+          }
+          cutoffNanos = decision.getCutoffNanos();
+          openCount = buffer.filterRequests(selectedCount, cutoffNanos);
+        }
+      }
+    }
     int stepCapacity = planner.getStepCapacity(loadedNanos - cutoffNanos);
+    if (Variants.get('l') != 0 || Variants.get('c') != 0) {
+      stepCapacity = Math.max(stepCapacity, openCount + 24);
+    }
     long commitNanos = loadedNanos + planner.predictApplyNanos(Math.min(openCount, stepCapacity));
     int stagedCount =
         buffer.admitRequests(stepCapacity, planner.getTakerCost(), loadedNanos, commitNanos);
@@ -328,6 +366,9 @@ public final class RoundEngine implements Agent {
       book.commit();
     }
     buffer.endRound();
+    if (Variants.get('p') != 0) {
+      sweeper.updateNextSlots();
+    }
   }
 
   /** Applies and answers a prefix of the staged requests, and returns its length. */
@@ -391,7 +432,7 @@ public final class RoundEngine implements Agent {
     checkOwnership();
     long nowNanos = clock.nanoTime();
     if (seatWriter.isOwner() && planner.isStalled(nowNanos - decision.getCutoffNanos())) {
-      seatWriter.tryCommit(nowNanos - planner.getWindowNanos(), nowNanos, book.getLastStep(), 0);
+      seatWriter.tryCommit(nowNanos - planner.getWindowNanos() - Variants.get('r'), nowNanos, book.getLastStep(), 0);
       checkOwnership();
     }
   }

@@ -157,7 +157,7 @@ final class RoundPlanner {
 
   /** Returns whether a cutoff of {@code ageNanos} should be moved before a round starts. */
   boolean isStalled(long ageNanos) {
-    return ageNanos > getWindowNanos() + (isQuietRound ? QUIET_RESERVE_NANOS : stallMarginNanos);
+    return ageNanos > getWindowNanos() + Variants.get('s') + (isQuietRound ? QUIET_RESERVE_NANOS : stallMarginNanos);
   }
 
   /**
@@ -207,8 +207,9 @@ final class RoundPlanner {
   long chooseCutoff(long sweepNanos, long respondedNanos) {
     long losslessNanos = Math.min(sweepNanos - visibilityNanos, respondedNanos - idleAgeNanos);
     long requiredNanos = respondedNanos + (long) predictFinishNanos() - windowNanos;
+    requiredNanos -= Variants.get('w');
     long preferredNanos =
-        Math.min(requiredNanos + VISIBILITY_RESERVE_NANOS, sweepNanos - MIN_VISIBILITY_NANOS);
+        Math.min(requiredNanos + Variants.get('w') + VISIBILITY_RESERVE_NANOS, sweepNanos - MIN_VISIBILITY_NANOS);
     long cutoffNanos = Math.max(Math.max(losslessNanos, preferredNanos), requiredNanos);
     return isQuietRound ? Math.min(cutoffNanos, sweepNanos - MIN_VISIBILITY_NANOS) : cutoffNanos;
   }

@@ -88,6 +88,10 @@ final class SeatWriter {
     return true;
   }
 
+  void tryMoveSilently(long proposedCutoffNanos, long pastNanos, long step) {
+    decision.tryCommit(DecisionWord.pack(0, step, seat), 0, proposedCutoffNanos, pastNanos);
+  }
+
   private boolean isSuperseded() {
     for (int otherSeat = 0; otherSeat < control.getSettings().seatCount(); otherSeat++) {
       if (control.readSeatEpoch(otherSeat) > epoch) {
