@@ -78,7 +78,7 @@ final class RoundTimeline implements NanoClock, Agent {
     }
     isNextTimeDue = readCount > 1 && wordCount < words.length;
     if (isNextTimeDue) {
-      boolean isRound = workCount > 0 && readCount >= READS_PER_ROUND;
+      boolean isRound = workCount > 0 && readCount >= READS_PER_ROUND + Variants.extraReadCount;
       recordCycle(isRound, isRound ? book.getLastStep() - lastStep : -1);
     }
     return workCount;

@@ -148,40 +148,6 @@ final class LaneSweeper {
     shared.acquireFence();
   }
 
-  /** Loads the first {@code depth} slots after each lane's cursor. */
-  void loadNextSlots(int depth) {
-    SharedMemory shared = requireNonNull(memory);
-    long address = lanesAddress;
-    long sum = 0;
-    for (int table = 0; table < depth; table++) {
-      long entry = base + RoundMemory.NEXT_SLOTS + table * 256L;
-      for (long end = entry + ((laneCount + 6) / 7 * 7) * 4L; entry != end; entry += 28) {
-        sum +=
-            shared.getLong(address + UnsafeApi.getInt(entry))
-                + shared.getLong(address + UnsafeApi.getInt(entry + 4))
-                + shared.getLong(address + UnsafeApi.getInt(entry + 8))
-                + shared.getLong(address + UnsafeApi.getInt(entry + 12))
-                + shared.getLong(address + UnsafeApi.getInt(entry + 16))
-                + shared.getLong(address + UnsafeApi.getInt(entry + 20))
-                + shared.getLong(address + UnsafeApi.getInt(entry + 24));
-      }
-    }
-    prefetchSink = sum;
-  }
-
-  void updateNextSlots() {
-    long address = base;
-    for (long lanes = open.lanes; lanes != 0; lanes &= lanes - 1) {
-      long lane = Long.numberOfTrailingZeros(lanes);
-      long position = getWord(address, CURSORS, lane) & (ringCapacity - 1);
-      int ring = (int) getWord(address, RINGS, lane);
-      long entry = address + RoundMemory.NEXT_SLOTS + lane * 4;
-      UnsafeApi.putInt(entry, ring + (int) getWord(address, POSITIONS, position));
-      UnsafeApi.putInt(entry + 256, ring + (int) getWord(address, POSITIONS, position + 1));
-      UnsafeApi.putInt(entry + 512, ring + (int) getWord(address, POSITIONS, position + 2));
-    }
-  }
-
   /** Returns whether a tail of {@code lanes} has moved since its last sweep. */
   boolean hasNewRequests(long lanes) {
     SharedMemory shared = requireNonNull(memory);

@@ -78,11 +78,6 @@ final class RoundBuffer {
   int loadRequests(long address, int count, long cutoffNanos) {
     lanesAddress = address;
     loadSlots(count);
-    return filterRequests(count, cutoffNanos);
-  }
-
-  int filterRequests(int count, long cutoffNanos) {
-    long address = lanesAddress;
     SharedMemory slots = requireNonNull(memory);
     long tables = base;
     long keptCount = 0;
@@ -124,23 +119,6 @@ final class RoundBuffer {
         UnsafeApi.copyMemory(entry + Long.BYTES, entry, (long) (openCount - count) * Long.BYTES);
       }
     }
-  }
-
-  int countTakers() {
-    int count = 0;
-    for (int index = 0; index != openCount; index++) {
-      long header = memory.getLong(getTimestampAddress(index) - TIMESTAMP_OFFSET);
-      count += getOperationByte(base, TAKER_FLAGS, header);
-    }
-    return count;
-  }
-
-  long findOldestNanos() {
-    long oldestNanos = Long.MAX_VALUE;
-    for (int index = 0; index != openCount; index++) {
-      oldestNanos = Math.min(oldestNanos, memory.getLong(getTimestampAddress(index)));
-    }
-    return oldestNanos;
   }
 
   int getTakerCount() {

@@ -50,6 +50,8 @@ public final class RoundEngine implements Agent {
   private RoundPlanner planner;
   private final RoundPlanner[] planners = new RoundPlanner[Variants.NAMES.length];
   private long slice;
+  private int cycleCount;
+  private boolean defersNotification;
   private final LaneClassifier classifier;
   private final RoundTiming timing;
   private final int boundNanos;
@@ -232,9 +234,6 @@ public final class RoundEngine implements Agent {
     if (isQuietRound) {
       sweeper.readTails(classifier.getQuietLanes());
     } else {
-      if (Variants.get('p') != 0) {
-        sweeper.loadNextSlots(Variants.get('p'));
-      }
       sweeper.readTails();
       previousSweepNanos = startNanos;
     }
@@ -253,7 +252,9 @@ public final class RoundEngine implements Agent {
       int newAgeNanos =
           warmer.isMaintenanceDue(startNanos) ? timing.visibilityNanos() : timing.idleAgeNanos();
       commit(startNanos - newAgeNanos, startNanos, 0);
-      warmer.warmCaches(startNanos);
+      if (Variants.get('i') == 0 || warmer.isMaintenanceDue(startNanos) || warmer.isQuiet(startNanos)) {
+        warmer.warmCaches(startNanos);
+      }
     }
 
     if (isQuietRound) {
@@ -277,9 +278,6 @@ public final class RoundEngine implements Agent {
   private void runRound(long startNanos, int allowance, boolean isDryRun) {
     long cutoffNanos = decision.getCutoffNanos();
     int capacity = planner.getListCapacity(startNanos - cutoffNanos);
-    if (Variants.get('l') != 0) {
-      capacity = Math.max(capacity, 32);
-    }
     int maxCount = Math.min(capacity, allowance);
     long lanesAddress = isDryRun ? warmer.selectRequests(startNanos) : sweeper.getLanesAddress();
     int selectedCount =
@@ -287,35 +285,18 @@ public final class RoundEngine implements Agent {
     int openCount = buffer.loadRequests(lanesAddress, selectedCount, cutoffNanos);
     // This read follows the sweep, so no step's time precedes its request, even after a preemption.
     long loadedNanos = clock.nanoTime();
-    if (Variants.get('l') != 0 && !isDryRun) {
-      long ageLimitNanos = loadedNanos + Variants.get('l') - timing.commitAgeNanos();
-      int takerCost = Variants.get('t') * planner.getTakerCost() / 2;
-      if (ageLimitNanos + planner.predictApplyNanos(openCount + 2 * takerCost) > cutoffNanos) {
-        long requiredNanos =
-            ageLimitNanos + planner.predictApplyNanos(openCount + takerCost * buffer.countTakers());
-        if (requiredNanos > cutoffNanos) {
-          Variants.extraReadCount = 1;
-          long freeNanos = buffer.findOldestNanos() - 33;
-          requiredNanos = Math.min(Math.max(requiredNanos, freeNanos), startNanos - 100);
-          if (Variants.get('n') != 0) {
-            seatWriter.tryMoveSilently(requiredNanos, loadedNanos, book.getLastStep());
-          } else {
-            seatWriter.tryCommit(requiredNanos, loadedNanos, book.getLastStep(), 0);
-          }
-          cutoffNanos = decision.getCutoffNanos();
-          openCount = buffer.filterRequests(selectedCount, cutoffNanos);
-        }
-      }
-    }
     int stepCapacity = planner.getStepCapacity(loadedNanos - cutoffNanos);
-    if (Variants.get('l') != 0 || Variants.get('c') != 0) {
-      stepCapacity = Math.max(stepCapacity, openCount + 24);
-    }
     long commitNanos = loadedNanos + planner.predictApplyNanos(Math.min(openCount, stepCapacity));
     int stagedCount =
         buffer.admitRequests(stepCapacity, planner.getTakerCost(), loadedNanos, commitNanos);
     int stepCount = applyRequests(stagedCount, stepCapacity);
-    long endNanos = clock.nanoTime();
+    long endNanos;
+    if (Variants.get('e') != 0 && stagedCount <= 16 && buffer.getTakerCount() == 0) {
+      endNanos = commitNanos - Variants.get('e');
+      Variants.extraReadCount = -1;
+    } else {
+      endNanos = clock.nanoTime();
+    }
 
     int shedCount = sweeper.getLimitedCount() + buffer.getOpenCount() - stepCount;
     boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
@@ -336,7 +317,10 @@ public final class RoundEngine implements Agent {
     if (sweeper.hasNewRequests(newCutoffNanos > startNanos ? classifier.getQuietLanes() : 0)) {
       newCutoffNanos = planner.planQuietRound(startNanos, endNanos);
     }
+    int order = Variants.get('h');
+    defersNotification = order != 0 && !isDryRun && !book.isMaintenanceDue();
     boolean isWon = commit(newCutoffNanos, endNanos, isDryRun ? 0 : stepCount);
+    endNanos = Math.min(endNanos, decision.getCommitNanos());
 
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
@@ -352,7 +336,8 @@ public final class RoundEngine implements Agent {
     }
     if (isQuietRound) {
       planner.recordQuietRound(decision.getCommitNanos() - startNanos);
-    } else if (!isDryRun) {
+    } else if (!isDryRun
+        && (Variants.get('b') == 0 || !isWon || stepCount > 16 || (++cycleCount * 0x9E3779B9) >>> 30 == 0)) {
       planner.recordCosts(
           loadedNanos - startNanos,
           decision.getCommitNanos() - loadedNanos,
@@ -366,9 +351,15 @@ public final class RoundEngine implements Agent {
       book.commit();
     }
     buffer.endRound();
-    if (Variants.get('p') != 0) {
-      sweeper.updateNextSlots();
+    if (defersNotification && isWon) {
+      if (order != 3 || (++cycleCount & 1) == 0) {
+        seatWriter.announce(book.getLastStep());
+      }
+      if (order == 2 && stepCount > 0) {
+        queueSteps(stepCount);
+      }
     }
+    defersNotification = false;
   }
 
   /** Applies and answers a prefix of the staged requests, and returns its length. */
@@ -399,7 +390,13 @@ public final class RoundEngine implements Agent {
    * any step, the caller must call {@link OrderBook#commit}.
    */
   private boolean commit(long proposedCutoffNanos, long pastNanos, int stepCount) {
-    if (!seatWriter.tryCommit(proposedCutoffNanos, pastNanos, book.getLastStep(), stepCount)) {
+    if (defersNotification
+        ? !decision.tryCommit(
+            dev.novara.protocol.lane.DecisionWord.pack(0, book.getLastStep(), 0),
+            stepCount,
+            proposedCutoffNanos,
+            pastNanos)
+        : !seatWriter.tryCommit(proposedCutoffNanos, pastNanos, book.getLastStep(), stepCount)) {
       if (stepCount > 0) {
         buffer.clearResponses();
         book.rollback();
@@ -407,7 +404,7 @@ public final class RoundEngine implements Agent {
       checkOwnership();
       return false;
     }
-    if (stepCount > 0) {
+    if (stepCount > 0 && !(defersNotification && Variants.get('h') == 2)) {
       queueSteps(stepCount);
     }
     return true;
@@ -432,7 +429,7 @@ public final class RoundEngine implements Agent {
     checkOwnership();
     long nowNanos = clock.nanoTime();
     if (seatWriter.isOwner() && planner.isStalled(nowNanos - decision.getCutoffNanos())) {
-      seatWriter.tryCommit(nowNanos - planner.getWindowNanos() - Variants.get('r'), nowNanos, book.getLastStep(), 0);
+      seatWriter.tryCommit(nowNanos - planner.getWindowNanos(), nowNanos, book.getLastStep(), 0);
       checkOwnership();
     }
   }

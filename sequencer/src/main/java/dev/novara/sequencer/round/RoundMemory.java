@@ -51,11 +51,8 @@ final class RoundMemory {
   /** By lane, the count of its responses that were not taken back. */
   static final int APPLIED_COUNTS = OPEN_RINGS + LANE_TABLE_BYTES;
 
-  /** Four tables of an int for each lane: the distances of its next four slots. */
-  static final int NEXT_SLOTS = APPLIED_COUNTS + LANE_TABLE_BYTES;
-
   /** A byte for each type and flags of a header: 0 if a request needs only a permit. */
-  static final int OPERATIONS = NEXT_SLOTS + 2 * LANE_TABLE_BYTES;
+  static final int OPERATIONS = APPLIED_COUNTS + LANE_TABLE_BYTES;
 
   /** A byte for each type and flags of a header: 1 for a taker, and otherwise 0. */
   static final int TAKER_FLAGS = OPERATIONS + 256;

@@ -209,7 +209,7 @@ final class RoundPlanner {
     long requiredNanos = respondedNanos + (long) predictFinishNanos() - windowNanos;
     requiredNanos -= Variants.get('w');
     long preferredNanos =
-        Math.min(requiredNanos + Variants.get('w') + VISIBILITY_RESERVE_NANOS, sweepNanos - MIN_VISIBILITY_NANOS);
+        Math.min(requiredNanos + Variants.get('w') + VISIBILITY_RESERVE_NANOS, sweepNanos - MIN_VISIBILITY_NANOS + Variants.get('m'));
     long cutoffNanos = Math.max(Math.max(losslessNanos, preferredNanos), requiredNanos);
     return isQuietRound ? Math.min(cutoffNanos, sweepNanos - MIN_VISIBILITY_NANOS) : cutoffNanos;
   }
