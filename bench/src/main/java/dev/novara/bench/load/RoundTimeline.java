@@ -3,7 +3,6 @@ package dev.novara.bench.load;
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
-import dev.novara.sequencer.round.Variants;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.Agent;
@@ -35,7 +34,7 @@ final class RoundTimeline implements NanoClock, Agent {
       long nextNanos) {}
 
   private static final int CYCLE_WORDS = 9;
-  private static final int MAX_CYCLE_COUNT = 1 << 23;
+  private static final int MAX_CYCLE_COUNT = 1 << 22;
   private static final int READS_PER_ROUND = 4;
   private static final int READ_INDEX_MASK = 7;
 
@@ -78,7 +77,7 @@ final class RoundTimeline implements NanoClock, Agent {
     }
     isNextTimeDue = readCount > 1 && wordCount < words.length;
     if (isNextTimeDue) {
-      boolean isRound = workCount > 0 && readCount >= READS_PER_ROUND + Variants.extraReadCount;
+      boolean isRound = workCount > 0 && readCount >= READS_PER_ROUND;
       recordCycle(isRound, isRound ? book.getLastStep() - lastStep : -1);
     }
     return workCount;
@@ -112,8 +111,7 @@ final class RoundTimeline implements NanoClock, Agent {
 
   private void recordCycle(boolean isRound, long stepCount) {
     int lastIndex = (readCount - 1) & READ_INDEX_MASK;
-    int sweepIndex =
-        isRound ? (readCount - READS_PER_ROUND - Variants.extraReadCount) & READ_INDEX_MASK : 0;
+    int sweepIndex = isRound ? (readCount - READS_PER_ROUND) & READ_INDEX_MASK : 0;
     long commitNanos = readNanos[lastIndex];
     words[wordCount++] = readNanos[0];
     words[wordCount++] = readNanos[sweepIndex];

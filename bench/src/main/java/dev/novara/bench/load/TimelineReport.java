@@ -1,8 +1,6 @@
 package dev.novara.bench.load;
 
 import dev.novara.bench.load.RoundTimeline.Cycle;
-import dev.novara.sequencer.round.Variants;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -40,53 +38,28 @@ final class TimelineReport {
 
   /** {@code busyNanos} are the sorted timestamps of the BUSY ones among {@code requestCount}. */
   static String formatReport(List<Cycle> cycles, long[] busyNanos, long requestCount) {
-    var text = new StringBuilder();
-    var stages = new StringBuilder();
-    for (int index = 0; index < Variants.NAMES.length; index++) {
-      int variant = index;
-      long stepCount = 0;
-      long nanos = 0;
-      long lostCount = 0;
-      for (int next = 1; next < cycles.size(); next++) {
-        Cycle cycle = cycles.get(next - 1);
-        if (cycle.stepCount() >= 0 && Variants.getIndex(cycle.startNanos()) == variant) {
-          stepCount += cycle.stepCount();
-          lostCount += cycle.stepCount() == 0 ? 1 : 0;
-          nanos += Math.min(cycles.get(next).startNanos() - cycle.startNanos(), 20_000);
-        }
-      }
-      List<Cycle> rounds =
-          cycles.stream()
-              .filter(cycle -> cycle.stepCount() > 0)
-              .filter(cycle -> cycle.nextNanos() - cycle.startNanos() < 2 * STALL_NANOS)
-              .filter(cycle -> Variants.getIndex(cycle.startNanos()) == variant)
-              .toList();
-      long[] times = Arrays.stream(busyNanos).filter(t -> Variants.getIndex(t) == variant).toArray();
-      double total = (double) stepCount / BusySampler.INTERVAL + times.length;
-      Map<Cause, Long> counts = countCauses(cycles, times);
-      text.append(
-          "  %-22s %5.2fM/s busy-stall=%5.2f lost=%.2f |"
-              .formatted(
-                  Variants.NAMES[index],
-                  1e3 * stepCount / nanos,
-                  100 * (times.length - counts.getOrDefault(Cause.STALL, 0L)) / total,
-                  100.0 * lostCount / rounds.size()));
-      for (Cause cause : Cause.values()) {
-        text.append(
-            " %.2s=%.2f"
-                .formatted(
-                    cause.name().toLowerCase(Locale.ROOT),
-                    100 * counts.getOrDefault(cause, 0L) / total));
-      }
-      text.append(" |");
-      appendStage(text, "age", rounds, cycle -> cycle.sweepNanos() - cycle.cutoffNanos());
-      appendStage(text, "ld", rounds, cycle -> cycle.loadedNanos() - cycle.sweepNanos());
-      appendStage(text, "ap", rounds, cycle -> cycle.respondedNanos() - cycle.loadedNanos());
-      appendStage(text, "cas", rounds, cycle -> cycle.commitNanos() - cycle.respondedNanos());
-      appendStage(text, "fin", rounds, cycle -> cycle.nextNanos() - cycle.commitNanos());
-      text.append('\n');
-    }
-    return text.append(stages).toString();
+    List<Cycle> rounds =
+        cycles.stream()
+            .filter(cycle -> cycle.stepCount() > 0)
+            .filter(cycle -> cycle.nextNanos() - cycle.startNanos() < 2 * STALL_NANOS)
+            .toList();
+    var text = new StringBuilder("  mean/p50/p90/p99 in ns:");
+    appendStage(text, "age_at_sweep", rounds, cycle -> cycle.sweepNanos() - cycle.cutoffNanos());
+    appendStage(text, "load", rounds, cycle -> cycle.loadedNanos() - cycle.sweepNanos());
+    appendStage(text, "apply", rounds, cycle -> cycle.respondedNanos() - cycle.loadedNanos());
+    appendStage(text, "commit", rounds, cycle -> cycle.commitNanos() - cycle.respondedNanos());
+    appendStage(text, "finish", rounds, cycle -> cycle.nextNanos() - cycle.commitNanos());
+    appendStage(text, "recovery", rounds, cycle -> cycle.sweepNanos() - cycle.startNanos());
+    appendStage(text, "age_at_commit", rounds, cycle -> cycle.commitNanos() - cycle.cutoffNanos());
+    text.append("\n  BUSY in %:");
+    countCauses(cycles, busyNanos)
+        .forEach(
+            (cause, count) ->
+                text.append(
+                    " %s=%.2f"
+                        .formatted(
+                            cause.name().toLowerCase(Locale.ROOT), 100.0 * count / requestCount)));
+    return text.append('\n').toString();
   }
 
   static Map<Cause, Long> countCauses(List<Cycle> cycles, long[] busyNanos) {
@@ -133,11 +106,13 @@ final class TimelineReport {
     long[] samples = rounds.stream().mapToLong(getNanos).sorted().toArray();
     if (samples.length > 0) {
       text.append(
-          " %s=%d/%d"
+          " %s=%d/%d/%d/%d"
               .formatted(
                   name,
                   rounds.stream().mapToLong(getNanos).sum() / samples.length,
-                  samples[(int) (samples.length * 0.9)]));
+                  samples[samples.length / 2],
+                  samples[(int) (samples.length * 0.9)],
+                  samples[(int) (samples.length * 0.99)]));
     }
   }
 }

@@ -61,11 +61,7 @@ final class CacheWarmer {
 
   void recordRound(long startNanos, boolean isDryRun) {
     nextNanos = startNanos + (isDryRun ? INTERVAL_NANOS : FIRST_INTERVAL_NANOS);
-    maintenanceNanos = isDryRun ? Long.MAX_VALUE : startNanos + MAINTENANCE_DELAY_NANOS + Variants.get('j');
-  }
-
-  boolean isQuiet(long nowNanos) {
-    return nextNanos - nowNanos < FIRST_INTERVAL_NANOS - 5000;
+    maintenanceNanos = isDryRun ? Long.MAX_VALUE : startNanos + MAINTENANCE_DELAY_NANOS;
   }
 
   boolean isDue(long nowNanos) {

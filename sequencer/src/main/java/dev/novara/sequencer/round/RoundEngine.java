@@ -47,11 +47,7 @@ public final class RoundEngine implements Agent {
   private final RoundCounters counters;
   private final ResponseSampler responseSampler = new ResponseSampler();
   private final CacheWarmer warmer;
-  private RoundPlanner planner;
-  private final RoundPlanner[] planners = new RoundPlanner[Variants.NAMES.length];
-  private long slice;
-  private int cycleCount;
-  private boolean defersNotification;
+  private final RoundPlanner planner;
   private final LaneClassifier classifier;
   private final RoundTiming timing;
   private final int boundNanos;
@@ -106,8 +102,7 @@ public final class RoundEngine implements Agent {
     decision = new DecisionWriter(control, clock, counters, trace);
     seatWriter = new SeatWriter(control, seat, decision, clock);
     sweeper = new LaneSweeper(control, laneAddresses, seat);
-    java.util.Arrays.setAll(planners, _ -> new RoundPlanner(timing));
-    planner = planners[0];
+    planner = new RoundPlanner(timing);
     classifier = new LaneClassifier(laneAddresses.length);
     firmGate = new FirmGate(book.getControls(), sweeper.getTables(), boundNanos);
     buffer = new RoundBuffer(control.getMemory(), book.getRecords(), firmGate);
@@ -210,12 +205,6 @@ public final class RoundEngine implements Agent {
       planner.recordFinish(startNanos - respondedNanos);
       respondedNanos = 0;
     }
-    if (startNanos >> 20 != slice) {
-      slice = startNanos >> 20;
-      planner = planners[Variants.getIndex(startNanos)];
-      Variants.current = Variants.VALUES[Variants.getIndex(startNanos)];
-    }
-    Variants.extraReadCount = 0;
     if (planner.isStalled(startNanos - decision.getCutoffNanos())) {
       recoverFromStall();
       if (state != State.SERVING) {
@@ -252,9 +241,7 @@ public final class RoundEngine implements Agent {
       int newAgeNanos =
           warmer.isMaintenanceDue(startNanos) ? timing.visibilityNanos() : timing.idleAgeNanos();
       commit(startNanos - newAgeNanos, startNanos, 0);
-      if (Variants.get('i') == 0 || warmer.isMaintenanceDue(startNanos) || warmer.isQuiet(startNanos)) {
-        warmer.warmCaches(startNanos);
-      }
+      warmer.warmCaches(startNanos);
     }
 
     if (isQuietRound) {
@@ -290,13 +277,7 @@ public final class RoundEngine implements Agent {
     int stagedCount =
         buffer.admitRequests(stepCapacity, planner.getTakerCost(), loadedNanos, commitNanos);
     int stepCount = applyRequests(stagedCount, stepCapacity);
-    long endNanos;
-    if (Variants.get('e') != 0 && stagedCount <= 16 && buffer.getTakerCount() == 0) {
-      endNanos = commitNanos - Variants.get('e');
-      Variants.extraReadCount = -1;
-    } else {
-      endNanos = clock.nanoTime();
-    }
+    long endNanos = clock.nanoTime();
 
     int shedCount = sweeper.getLimitedCount() + buffer.getOpenCount() - stepCount;
     boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
@@ -317,10 +298,7 @@ public final class RoundEngine implements Agent {
     if (sweeper.hasNewRequests(newCutoffNanos > startNanos ? classifier.getQuietLanes() : 0)) {
       newCutoffNanos = planner.planQuietRound(startNanos, endNanos);
     }
-    int order = Variants.get('h');
-    defersNotification = order != 0 && !isDryRun && !book.isMaintenanceDue();
     boolean isWon = commit(newCutoffNanos, endNanos, isDryRun ? 0 : stepCount);
-    endNanos = Math.min(endNanos, decision.getCommitNanos());
 
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
@@ -336,8 +314,7 @@ public final class RoundEngine implements Agent {
     }
     if (isQuietRound) {
       planner.recordQuietRound(decision.getCommitNanos() - startNanos);
-    } else if (!isDryRun
-        && (Variants.get('b') == 0 || !isWon || stepCount > 16 || (++cycleCount * 0x9E3779B9) >>> 30 == 0)) {
+    } else if (!isDryRun) {
       planner.recordCosts(
           loadedNanos - startNanos,
           decision.getCommitNanos() - loadedNanos,
@@ -351,15 +328,6 @@ public final class RoundEngine implements Agent {
       book.commit();
     }
     buffer.endRound();
-    if (defersNotification && isWon) {
-      if (order != 3 || (++cycleCount & 1) == 0) {
-        seatWriter.announce(book.getLastStep());
-      }
-      if (order == 2 && stepCount > 0) {
-        queueSteps(stepCount);
-      }
-    }
-    defersNotification = false;
   }
 
   /** Applies and answers a prefix of the staged requests, and returns its length. */
@@ -390,13 +358,7 @@ public final class RoundEngine implements Agent {
    * any step, the caller must call {@link OrderBook#commit}.
    */
   private boolean commit(long proposedCutoffNanos, long pastNanos, int stepCount) {
-    if (defersNotification
-        ? !decision.tryCommit(
-            dev.novara.protocol.lane.DecisionWord.pack(0, book.getLastStep(), 0),
-            stepCount,
-            proposedCutoffNanos,
-            pastNanos)
-        : !seatWriter.tryCommit(proposedCutoffNanos, pastNanos, book.getLastStep(), stepCount)) {
+    if (!seatWriter.tryCommit(proposedCutoffNanos, pastNanos, book.getLastStep(), stepCount)) {
       if (stepCount > 0) {
         buffer.clearResponses();
         book.rollback();
@@ -404,7 +366,7 @@ public final class RoundEngine implements Agent {
       checkOwnership();
       return false;
     }
-    if (stepCount > 0 && !(defersNotification && Variants.get('h') == 2)) {
+    if (stepCount > 0) {
       queueSteps(stepCount);
     }
     return true;

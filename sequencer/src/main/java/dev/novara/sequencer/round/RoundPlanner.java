@@ -157,7 +157,7 @@ final class RoundPlanner {
 
   /** Returns whether a cutoff of {@code ageNanos} should be moved before a round starts. */
   boolean isStalled(long ageNanos) {
-    return ageNanos > getWindowNanos() + Variants.get('s') + (isQuietRound ? QUIET_RESERVE_NANOS : stallMarginNanos);
+    return ageNanos > getWindowNanos() + (isQuietRound ? QUIET_RESERVE_NANOS : stallMarginNanos);
   }
 
   /**
@@ -175,7 +175,7 @@ final class RoundPlanner {
   int getListCapacity(long ageNanos) {
     int capacity = Math.round(getStepCapacity(ageNanos + (long) loadNanos) * requestsPerStep);
     int expiredCount = isLossless ? 0 : Math.min(capacity / 4, MAX_EXPIRED_COUNT);
-    return Math.max(MIN_LIST_CAPACITY, capacity + expiredCount + Variants.get('l'));
+    return Math.max(MIN_LIST_CAPACITY, capacity + expiredCount);
   }
 
   /** Returns how many further steps of the capacity a taker uses. */
@@ -192,7 +192,7 @@ final class RoundPlanner {
     } else if (isLossless) {
       count = Math.min(count, getLosslessCapacity());
     }
-    return Math.clamp(count, MIN_STEP_CAPACITY + Variants.get('q'), 2 * OrderBook.MAX_STEPS_PER_ROUND);
+    return Math.clamp(count, MIN_STEP_CAPACITY, 2 * OrderBook.MAX_STEPS_PER_ROUND);
   }
 
   /** Returns the time from the arrival of a round's slots to its commit. */
@@ -207,9 +207,8 @@ final class RoundPlanner {
   long chooseCutoff(long sweepNanos, long respondedNanos) {
     long losslessNanos = Math.min(sweepNanos - visibilityNanos, respondedNanos - idleAgeNanos);
     long requiredNanos = respondedNanos + (long) predictFinishNanos() - windowNanos;
-    requiredNanos -= Variants.get('w');
     long preferredNanos =
-        Math.min(requiredNanos + Variants.get('w') + VISIBILITY_RESERVE_NANOS, sweepNanos - MIN_VISIBILITY_NANOS + Variants.get('m'));
+        Math.min(requiredNanos + VISIBILITY_RESERVE_NANOS, sweepNanos - MIN_VISIBILITY_NANOS);
     long cutoffNanos = Math.max(Math.max(losslessNanos, preferredNanos), requiredNanos);
     return isQuietRound ? Math.min(cutoffNanos, sweepNanos - MIN_VISIBILITY_NANOS) : cutoffNanos;
   }
@@ -237,7 +236,7 @@ final class RoundPlanner {
     meanSize += (size - meanSize) / 32;
     stepNanos =
         smoothCost(stepNanos, (applySampleNanos + 1) / size + 1f / 16, size / (32 * meanSize));
-    marginNanos += isWon ? -marginIncrementNanos / (WON_ROUNDS_PER_LOSS + Variants.get('o')) : marginIncrementNanos;
+    marginNanos += isWon ? -marginIncrementNanos / WON_ROUNDS_PER_LOSS : marginIncrementNanos;
     marginNanos = Math.clamp(marginNanos, 0, MAX_MARGIN_INCREMENTS * marginIncrementNanos);
     if ((++roundCount & (WINDOW_UPDATE_ROUNDS - 1)) == 0) {
       updateWindow();
@@ -246,7 +245,7 @@ final class RoundPlanner {
 
   /** Records the time from a round's last response to the start of the next duty cycle. */
   void recordFinish(long sampleNanos) {
-    float changeNanos = (Math.min(sampleNanos, maxFinishNanos + Variants.get('f')) + 1 - predictFinishNanos()) / 32;
+    float changeNanos = (Math.min(sampleNanos, maxFinishNanos) + 1 - predictFinishNanos()) / 32;
     if (hasMaintenance) {
       maintenanceFinishNanos += changeNanos;
     } else {
@@ -267,21 +266,21 @@ final class RoundPlanner {
     updateFixedStepCount();
     requestsPerStep = 1 / (1 + takerCost * takerShare);
     float utilization = openCount * stepNanos / (requestsPerStep * openNanos);
-    int reserveNanos = Math.max(minReserveNanos, (int) ((MAX_RESERVE_NANOS + Variants.get('r')) * (1 - utilization)));
+    int reserveNanos = Math.max(minReserveNanos, (int) (MAX_RESERVE_NANOS * (1 - utilization)));
     float spareNanos = commitAgeNanos - reserveNanos - loadNanos - fixedStepCount * stepNanos;
     float shortRoundNanos = loadNanos + predictApplyNanos(MIN_LOSSLESS_CAPACITY);
     float maxAgeNanos =
         isLossless
             ? commitAgeNanos - LOSSLESS_RESERVE_NANOS - shortRoundNanos
             : spareNanos / (1 + utilization);
-    windowNanos = Math.max(minWindowNanos + Variants.get('n'), (long) maxAgeNanos + Variants.get('x'));
+    windowNanos = Math.max(minWindowNanos, (long) maxAgeNanos);
     stepsPerNano = 1 / stepNanos;
   }
 
   /** Divides the cost of a mean round anew, and leaves its sum unchanged. */
   private void updateFixedStepCount() {
     float meanStepCount = meanSize - fixedStepCount;
-    fixedStepCount = Math.min(MIN_FIXED_STEP_COUNT + meanStepCount / 2 + Variants.get('g'), MAX_FIXED_STEP_COUNT + Variants.get('g'));
+    fixedStepCount = Math.min(MIN_FIXED_STEP_COUNT + meanStepCount / 2, MAX_FIXED_STEP_COUNT);
     stepNanos *= meanSize / (meanStepCount + fixedStepCount);
     meanSize = meanStepCount + fixedStepCount;
   }
@@ -295,7 +294,7 @@ final class RoundPlanner {
     takerShare += excessCount / (64 * (stepCount + meanSize));
     takerShare = Math.clamp(takerShare, MIN_TAKER_SHARE, 1);
     takerCost += errorSteps * excessCount / (128 * (4 + excessCount * excessCount));
-    takerCost = Math.clamp(takerCost, 0, MAX_TAKER_COST + Variants.get('t'));
+    takerCost = Math.clamp(takerCost, 0, MAX_TAKER_COST);
   }
 
   private float predictFinishNanos() {

@@ -79,17 +79,13 @@ final class SeatWriter {
     if (!decision.tryCommit(stepAndSeat, stepCount, proposedCutoffNanos, pastNanos)) {
       return false;
     }
-    announce(step);
-    return true;
-  }
-
-  void announce(long step) {
     control.writeHints(sweepNanos, sheddingCause);
     decision.announce(step, epoch);
     if (step - baseStep > DecisionWord.STEP_RANGE / 2) {
       baseStep = step;
       control.writeSeatBaseStep(seat, step);
     }
+    return true;
   }
 
   private boolean isSuperseded() {
