@@ -145,14 +145,6 @@ public final class LatencyAnalyzer implements RequestListener {
     interval.maxResponseNanos = Math.max(interval.maxResponseNanos, latencyNanos);
     if (latencyNanos > boundNanos) {
       interval.lateCount += count;
-      System.err.printf(
-          "LATE %d %d %d %d %d %b%n",
-          request.phaseIndex,
-          request.sendNanos,
-          request.publishedNanos,
-          request.responseNanos,
-          count,
-          stalls.isFrozen(request.sendNanos, request.responseNanos, latencyNanos - boundNanos));
       classifyLateResponses(phase, request, count, latencyNanos, decision);
     }
   }

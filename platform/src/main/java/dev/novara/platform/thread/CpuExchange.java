@@ -39,7 +39,7 @@ public final class CpuExchange {
   private static final int MAX_SAMPLE_PERCENT = 130;
 
   /** The primary is loaded if it completes a step in this time. Otherwise any core is enough. */
-  private static final int LOADED_NANOS_PER_STEP = Integer.getInteger("loaded", 500);
+  private static final int LOADED_NANOS_PER_STEP = 500;
 
   /** An exchange stalls both threads for about 250 us, so a small gain does not pay. */
   private static final int MAX_DURATION_PERCENT = 94;
