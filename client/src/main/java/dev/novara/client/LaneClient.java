@@ -268,6 +268,7 @@ public final class LaneClient implements OrderClient {
   /**
    * Enqueues the staged requests, and returns a reading of {@link System#nanoTime} from just before
    * that. Their response bound runs from this time, not from the one that they were staged with.
+   * They keep that one if a freeze of the host has become imminent or has begun meanwhile.
    */
   public long publishNow() {
     return isClosed ? clock.nanoTime() : sender.publishNow(clock);

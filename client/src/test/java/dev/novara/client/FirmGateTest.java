@@ -73,6 +73,9 @@ class FirmGateTest {
     runCycle();
     assertThat(client.poll()).hasSize(3).allMatch(Answer::isBusy);
     lanes.clock.advance(idleNanos);
+    // The guard outlives the pause. Its first attempt only learns the last word.
+    lanes.guard.doWork();
+    lanes.guard.doWork();
     runCycle();
 
     assertThat(sendOrders(client, 6)).containsExactly(1, 1, 1, 1, 1, ResultCode.RATE_LIMIT);

@@ -11,6 +11,8 @@ import dev.novara.protocol.lane.RequestChannel;
 import dev.novara.protocol.lane.SharedMemory;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RequestChannelTest {
   private static final int RING_CAPACITY = 64;
@@ -54,6 +56,34 @@ final class RequestChannelTest {
       assertThat(batchClient.poll()).isEqualTo(singleClient.poll());
       assertThat(batchClient.answers).hasSize((int) batchClient.channel.getNextSequence());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"999, 999", "1000, 0", "5999, 0", "6000, 6000"})
+  void requestThatIsPublishedInAClosedIntervalKeepsItsStagingTime(
+      int stagingNanos, int expectedNanos) {
+    var lanes = new LaneFixture(SharedMemory.DIRECT, SETTINGS);
+    RequestChannel channel = lanes.new Client(0, -1).channel;
+    long startNanos = lanes.clock.nanoTime();
+    lanes.control.writeClosedInterval(startNanos + 1000, 5000);
+    channel.stageBatch(startNanos, new long[StepBatch.WORDS_PER_STEP], 1);
+    lanes.clock.advance(stagingNanos);
+
+    assertThat(channel.publishNow(lanes.clock)).isEqualTo(startNanos + expectedNanos);
+    assertThat(channel.getEnqueueNanos(0)).isEqualTo(startNanos + expectedNanos);
+  }
+
+  @Test
+  void requestThatIsPublishedDuringAFreezeIsBusyAtOnceIfItsStagingTimeIsAnswered() {
+    var lanes = new LaneFixture(SharedMemory.DIRECT, SETTINGS);
+    LaneFixture.Client client = lanes.new Client(0, -1);
+    long startNanos = lanes.clock.nanoTime();
+    client.channel.stageBatch(startNanos, new long[StepBatch.WORDS_PER_STEP], 1);
+    lanes.expireBound();
+    lanes.clock.advance(30_000);
+
+    assertThat(client.channel.publishNow(lanes.clock)).isEqualTo(startNanos);
+    assertThat(client.poll()).map(LaneFixture.Answer::code).containsExactly(RequestChannel.BUSY);
   }
 
   @Test

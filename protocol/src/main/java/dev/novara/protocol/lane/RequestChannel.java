@@ -129,6 +129,11 @@ public final class RequestChannel {
     }
   }
 
+  /** Returns the age of the cutoff above which a client refuses requests. */
+  public static int getRefusalAgeNanos(int boundNanos) {
+    return boundNanos + (boundNanos >> 2);
+  }
+
   /** Writes a request to its slot, and returns its sequence number or a negative refusal. */
   public long stage(
       long nowNanos,
@@ -194,7 +199,8 @@ public final class RequestChannel {
   /**
    * Enqueues the staged requests with a new timestamp, and returns it. The clock is read after
    * their stores have drained, so no cache miss or page fault of the staging counts against their
-   * bound.
+   * bound. If a freeze has become imminent or has begun meanwhile, they keep the time of their
+   * staging, and are usually BUSY.
    */
   public long publishNow(NanoClock clock) {
     return publishNow(clock, Long.MAX_VALUE);
@@ -207,10 +213,14 @@ public final class RequestChannel {
     // This store also takes the tail word's line before the clock is read.
     memory.putLong(tailAddress + LaneLayout.CANCEL_FLAGS_OFFSET, cancelFlags);
     // After an idle interval, a first pass publishes nothing and only takes this code's misses.
-    boolean isCold = timestamps[(int) publishedEnd & indexMask] - lastPublishNanos > COLD_NANOS;
+    long stagedNanos = timestamps[(int) publishedEnd & indexMask];
+    boolean isCold = stagedNanos - lastPublishNanos > COLD_NANOS;
     for (int passCount = isCold ? 2 : 1; passCount > 0; passCount--) {
       VarHandle.fullFence();
       long nowNanos = Math.min(clock.nanoTime(), latestNanos);
+      if (isStagingTimeSafer(stagedNanos, nowNanos)) {
+        nowNanos = Math.min(nowNanos, stagedNanos);
+      }
       replaceTimestamps(nowNanos);
       tailWord = TailWord.replaceStamps(tailWord, count, nowNanos, stampShift);
       lastPublishNanos = nowNanos;
@@ -322,6 +332,16 @@ public final class RequestChannel {
     return control.isClosed(nowNanos) || !hasResponder(nowNanos) ? CLOSED_INTERVAL : freeCount;
   }
 
+  /**
+   * Returns whether requests that passed {@link #countFreeSlots} at {@code stagedNanos} would be
+   * late with the timestamp {@code nowNanos}, but not with their old one. A cutoff passes that
+   * before a predicted freeze.
+   */
+  private boolean isStagingTimeSafer(long stagedNanos, long nowNanos) {
+    return control.isClosed(nowNanos)
+        || (!hasResponder(nowNanos) && stagedNanos <= decision.getCutoffNanos());
+  }
+
   /** Gives the staged requests the timestamp {@code nowNanos}. */
   private void replaceTimestamps(long nowNanos) {
     SharedMemory slots = requireNonNull(memory);
@@ -392,7 +412,7 @@ public final class RequestChannel {
 
   /** A request that is enqueued while the sequencer and all guards are stopped would be late. */
   private boolean hasResponder(long nowNanos) {
-    long oldestCutoffNanos = nowNanos - boundNanos - (boundNanos >> 2);
+    long oldestCutoffNanos = nowNanos - getRefusalAgeNanos(boundNanos);
     if (decision.getCutoffNanos() < oldestCutoffNanos && decision.pollNotification()) {
       hasUnseenDecision = true;
     }

@@ -50,6 +50,7 @@ public final class RoundEngine implements Agent {
   private final RoundPlanner planner;
   private final LaneClassifier classifier;
   private final RoundTiming timing;
+  private final GuardWait guardWait;
   private final int boundNanos;
   private final int maxRoundSteps;
 
@@ -102,6 +103,7 @@ public final class RoundEngine implements Agent {
     decision = new DecisionWriter(control, clock, counters, trace);
     seatWriter = new SeatWriter(control, seat, decision, clock);
     sweeper = new LaneSweeper(control, laneAddresses, seat);
+    guardWait = new GuardWait(boundNanos);
     planner = new RoundPlanner(timing);
     classifier = new LaneClassifier(laneAddresses.length);
     firmGate = new FirmGate(book.getControls(), sweeper.getTables(), boundNanos);
@@ -211,6 +213,9 @@ public final class RoundEngine implements Agent {
         return 1;
       }
       startNanos = clock.nanoTime();
+      if (guardWait.isWaiting(startNanos)) {
+        return 0;
+      }
     }
     long[] stepWords = venueStep.get();
     if (stepWords != null && getStepAllowance(startNanos) > 0) {
@@ -387,11 +392,22 @@ public final class RoundEngine implements Agent {
 
   /** Makes time for a round, by adopting a guard's decision or by shedding the oldest requests. */
   private void recoverFromStall() {
+    long knownWord = decision.getWord();
     decision.reload();
     checkOwnership();
+    if (decision.getWord() != knownWord) {
+      guardWait.recordGuardDecision();
+    }
     long nowNanos = clock.nanoTime();
-    if (seatWriter.isOwner() && planner.isStalled(nowNanos - decision.getCutoffNanos())) {
-      seatWriter.tryCommit(nowNanos - planner.getWindowNanos(), nowNanos, book.getLastStep(), 0);
+    long ageNanos = nowNanos - decision.getCutoffNanos();
+    if (seatWriter.isOwner() && planner.isStalled(ageNanos) && !guardWait.isWaiting(nowNanos)) {
+      long cutoffNanos =
+          guardWait.tryStartWait(ageNanos, nowNanos)
+              ? guardWait.getRefusingCutoff(nowNanos)
+              : nowNanos - planner.getWindowNanos();
+      if (!seatWriter.tryCommit(cutoffNanos, nowNanos, book.getLastStep(), 0)) {
+        guardWait.recordGuardDecision();
+      }
       checkOwnership();
     }
   }
