@@ -30,6 +30,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [The first request after an idle spell](idle-caches.md)
 - [A race after a quiet spell](race-after-idle.md)
 - [BUSY with spare capacity](spare-capacity.md)
+- [BUSY below capacity, by cause](busy-below-capacity.md)
 - [Which CPU runs the round](cpu-exchange.md)
 - [Host freezes](freeze-forecast.md)
 - [A firm's share of the sequencer's time](firm-time-share.md)
