@@ -201,8 +201,11 @@ class OperationsTest {
     URI uri = URI.create(log.substring(log.indexOf("http://127.0.0.1:")).strip());
     cluster.pause(new Member(Role.GUARD, 1));
 
+    String firstMetrics;
     String metrics;
     try {
+      firstMetrics = readText(uri);
+      // Only the result of status is computed in the background.
       metrics =
           await()
               .atMost(Duration.ofMinutes(1))
@@ -213,7 +216,8 @@ class OperationsTest {
       exporter.kill();
     }
 
-    assertThat(metrics)
+    assertThat(metrics).doesNotContain("lane=", "firm=", "nanos");
+    assertThat(firstMetrics)
         .contains(
             "novara_active{process=\"" + getLeader().getName() + "\"} 1.0",
             "novara_process_up{process=\"guard0\"} 1.0",

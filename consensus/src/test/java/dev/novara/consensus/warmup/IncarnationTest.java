@@ -118,6 +118,23 @@ class IncarnationTest {
     assertThat(cluster.getFinalStep(0)).isEqualTo(3);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "after two known losses, a rebooted replica could be a third",
+      failure = "proposer serves")
+  void theOnlyCopyIsAdoptedBesideAWipedAndAnUnusedDirectory() {
+    finalizeFirstStepAfterARestoreOnThreeReplicas();
+    cluster.wipeReplica(1);
+    cluster.hostRecords.remove(2);
+    replaceDisk(2, createRestoredDisk(2));
+    cluster.healLinks();
+
+    Proposer proposer = cluster.startSequencer(0);
+    cluster.runTimeouts(50);
+
+    assertThat(proposer.isServing()).as("proposer serves").isTrue();
+  }
+
   /** As in any cluster, two known losses and a reboot need the override. */
   @Test
   void forcedElectionKeepsTheOnlyCopyBesideAWipedAndAnUnusedDirectory() {

@@ -2,6 +2,16 @@ package dev.novara.sequencer.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.codec.MessageHeaderEncoder;
+import dev.novara.consensus.codec.ReportEncoder;
+import dev.novara.consensus.codec.SequencerState;
+import dev.novara.consensus.messages.MessageReader;
+import dev.novara.consensus.messages.SequencerReports;
+import dev.novara.protocol.VenueSettings;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** An active sequencer and a standby, in ticks of 50 us. The standby reports every 0.5 ms. */
@@ -10,8 +20,25 @@ final class StandbyLagLimitTest {
   private static final long TICK_NANOS = 50_000;
   private static final int TICKS_PER_SECOND = 20_000;
 
-  private final LagLimit limit = new LagLimit(10_000_000);
-  private final LagLimit.Inputs inputs = new LagLimit.Inputs();
+  /** The size of the tail that gives {@link #MAX_LAG_STEPS}. */
+  private static final int TAIL_BYTES = 32_000_000;
+
+  private final ConsensusSettings settings =
+      new ConsensusSettings(
+          new VenueSettings(1, 1, 1000),
+          Collections.nCopies(5, new InetSocketAddress(0)),
+          2,
+          50_000_000,
+          0,
+          10_000_000,
+          1_000_000,
+          8192,
+          TAIL_BYTES);
+  private final FollowerAdmission admission = new FollowerAdmission(settings);
+  private final SequencerReports reports = new SequencerReports(settings);
+  private final UnsafeBuffer frame =
+      new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + ReportEncoder.BLOCK_LENGTH]);
+  private final MessageReader reader = new MessageReader();
   private long nowNanos = 1L << 50;
   private long lastStep = 1;
   private long appliedStep = 1;
@@ -64,18 +91,28 @@ final class StandbyLagLimitTest {
 
   /** Returns the count of admitted steps. */
   private long runSecond(long offeredPerSecond, long replayedPerSecond) {
-    inputs.maxLagSteps = MAX_LAG_STEPS;
-    inputs.minStepsPerNano = MAX_LAG_STEPS / 40e6;
     long firstStep = lastStep;
     for (int tick = 0; tick < TICKS_PER_SECOND; tick++) {
       nowNanos += TICK_NANOS;
       appliedStep = Math.min(lastStep, appliedStep + replayedPerSecond / TICKS_PER_SECOND);
       reportedStep = tick % reportIntervalTicks == 0 ? appliedStep : reportedStep;
-      inputs.setPositions(lastStep, lastStep, nowNanos);
-      long stepLimit = limit.computeStepLimit(reportedStep, 0, inputs);
+      receiveReport();
+      admission.setPositions(lastStep, lastStep, nowNanos);
+      long stepLimit = admission.computeStandbyLimit(reports);
       lastStep = Math.clamp(stepLimit, lastStep, lastStep + offeredPerSecond / TICKS_PER_SECOND);
       maxLagSteps = Math.max(maxLagSteps, lastStep - appliedStep);
     }
     return lastStep - firstStep;
+  }
+
+  private void receiveReport() {
+    new ReportEncoder()
+        .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+        .sequencerIndex(1)
+        .state(SequencerState.LAGGING)
+        .reportNanos(nowNanos)
+        .appliedStep(reportedStep);
+    reader.wrap(frame, 0, frame.capacity());
+    reports.onReport(reader, nowNanos);
   }
 }
