@@ -504,6 +504,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [One firm's Logon or mass status stalled other FIX sessions](large-firm-stalls-other-fix-sessions.md)
 - [An overload made remote clients leave healthy gateways](overload-causes-rebind-storm.md)
 - [A remote firm's bind waited for the appliers' backlog](rebind-waits-for-applier-backlog.md)
+- [A gateway stays with a slow replica](gateway-stays-with-slow-replica.md)
 
 ## Keys and grants
 
