@@ -157,6 +157,7 @@ public final class SequencerProcess implements AutoCloseable {
                 lanes.seat(),
                 member.cpus(),
                 book::getLastStep,
+                node.getEngine()::getBusyCount,
                 node.getRoundAgent()::isActive)
             : null;
     startAgents(

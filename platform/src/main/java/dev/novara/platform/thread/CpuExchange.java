@@ -41,6 +41,15 @@ public final class CpuExchange {
   /** The primary is loaded if it completes a step in this time. Otherwise any core is enough. */
   private static final int LOADED_NANOS_PER_STEP = 500;
 
+  /**
+   * It is also loaded if it sheds a request in this time. With costly steps, a slow core never
+   * reaches the rate of steps above.
+   */
+  private static final int LOADED_NANOS_PER_BUSY = 4000;
+
+  /** The count of shed requests is up to 13 ms old. */
+  private static final long BUSY_INTERVAL_NANOS = 25_000_000;
+
   /** An exchange stalls both threads for about 250 us, so a small gain does not pay. */
   private static final int MAX_DURATION_PERCENT = 94;
 
@@ -71,6 +80,7 @@ public final class CpuExchange {
   private final CpuTable table;
   private final int firstSlot;
   private final LongSupplier stepCount;
+  private final LongSupplier busyCount;
   private final BooleanSupplier isActive;
   private final Host host;
   private final Participant[] participants = new Participant[THREAD_COUNT];
@@ -86,18 +96,21 @@ public final class CpuExchange {
    * @param processIndex differs for each running process that shares the memory
    * @param cpus those to which the threads are pinned, the primary's first
    * @param stepCount returns the primary's count of steps, on the primary
+   * @param busyCount returns its count of shed requests, on the primary
    */
   public CpuExchange(
       AtomicBuffer sharedMemory,
       int processIndex,
       List<Integer> cpus,
       LongSupplier stepCount,
+      LongSupplier busyCount,
       BooleanSupplier isActive) {
     this(
         sharedMemory,
         processIndex,
         cpus,
         stepCount,
+        busyCount,
         isActive,
         new Host(
             SystemNanoClock.INSTANCE,
@@ -111,11 +124,13 @@ public final class CpuExchange {
       int processIndex,
       List<Integer> cpus,
       LongSupplier stepCount,
+      LongSupplier busyCount,
       BooleanSupplier isActive,
       Host host) {
     table = new CpuTable(sharedMemory);
     firstSlot = processIndex * THREAD_COUNT;
     this.stepCount = stepCount;
+    this.busyCount = busyCount;
     this.isActive = isActive;
     this.host = host;
     for (int index = 0; index < THREAD_COUNT; index++) {
@@ -198,6 +213,9 @@ public final class CpuExchange {
     private int cycleCount;
     private long sampleNanos;
     private long sampleStepCount;
+    private long busyStartNanos;
+    private long busyStartCount;
+    private boolean isShedding;
     private long intervalStartNanos;
     private long intervalStartCpuNanos;
 
@@ -240,23 +258,37 @@ public final class CpuExchange {
       }
       sampleNanos = nowNanos;
       if (index == 0) {
-        long count = stepCount.getAsLong();
-        isLoaded = isStarted && (count - sampleStepCount) * LOADED_NANOS_PER_STEP >= elapsedNanos;
-        sampleStepCount = count;
+        updateLoad(nowNanos, elapsedNanos);
       }
-      if (isLoaded) {
+      // A standby sheds nothing, and its CPUs are for the active process too.
+      boolean isAnyLoaded =
+          isLoaded || (isStarted && nowNanos - table.getLoadedNanos() < OFFER_TIMEOUT_NANOS);
+      if (isAnyLoaded) {
         recordSample(cpuIndex, host.probe().getAsLong());
       }
       if (!isStarted || (index == 0 && isActive.getAsBoolean())) {
         return;
       }
       checkCpuTime(nowNanos);
-      if (isLoaded && hasExclusiveCpu) {
+      if (isAnyLoaded && hasExclusiveCpu) {
         table.setOfferNanos(slot, nowNanos);
       }
       if (index != 0) {
         updateAssignment(nowNanos);
       }
+    }
+
+    private void updateLoad(long nowNanos, long elapsedNanos) {
+      if (nowNanos - busyStartNanos >= BUSY_INTERVAL_NANOS) {
+        long count = busyCount.getAsLong();
+        isShedding = (count - busyStartCount) * LOADED_NANOS_PER_BUSY >= nowNanos - busyStartNanos;
+        busyStartCount = count;
+        busyStartNanos = nowNanos;
+      }
+      long count = stepCount.getAsLong();
+      boolean isStepRateHigh = (count - sampleStepCount) * LOADED_NANOS_PER_STEP >= elapsedNanos;
+      sampleStepCount = count;
+      isLoaded = isStarted && (isStepRateHigh || isShedding);
     }
 
     private void updateAssignment(long nowNanos) {

@@ -42,6 +42,8 @@ class CpuExchangeTest {
   private long nowNanos = 1_000_000_000;
   private long cpuNanos;
   private long stepCount;
+  private long busyCount;
+  private int busyPerSample;
   private int cpuTimePercent = 100;
   private int stepsPerSample = 20_000;
   private int forbiddenCpu = -1;
@@ -186,7 +188,21 @@ class CpuExchangeTest {
   @Test
   void lightLoadMovesNoThread() {
     stepsPerSample = 2000;
+    busyPerSample = 100;
     assertNoThreadMoves();
+  }
+
+  @Test
+  void sheddingAtALowRateOfStepsTakesTheFastestCpuOfAStandby() {
+    probeNanos = new long[] {300, 300, 300, 300, 200, 300};
+    stepsPerSample = 2000;
+    busyPerSample = 2000;
+    startAndRun();
+    assertThat(cpus[0]).isEqualTo(4);
+
+    busyPerSample = 0;
+    runSamples(100);
+    assertThat(cpus).containsExactly(0, 1, 2, 3, 4, 5);
   }
 
   @Test
@@ -226,6 +242,7 @@ class CpuExchangeTest {
             processIndex,
             indexes,
             () -> stepCount,
+            () -> activeProcessIndex == processIndex ? busyCount : 0,
             () -> activeProcessIndex == processIndex,
             host);
     for (int index : indexes) {
@@ -265,6 +282,7 @@ class CpuExchangeTest {
       nowNanos += SAMPLE_NANOS;
       cpuNanos += SAMPLE_NANOS / 100L * cpuTimePercent;
       stepCount += stepsPerSample;
+      busyCount += busyPerSample;
       runThreads();
     }
   }

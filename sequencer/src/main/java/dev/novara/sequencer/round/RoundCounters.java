@@ -107,6 +107,10 @@ public final class RoundCounters {
     maxResponseNanos = Math.max(maxResponseNanos, latencyNanos);
   }
 
+  long getBusyCount() {
+    return laneBusyTotal;
+  }
+
   long getMaxResponseNanos() {
     return maxResponseNanos;
   }

@@ -184,6 +184,11 @@ public final class RoundEngine implements Agent {
     sweeper.setUsesVectors(isWarming);
   }
 
+  /** Returns the count of BUSY requests. Each lane's part is renewed about every 10 ms. */
+  public long getBusyCount() {
+    return counters.getBusyCount();
+  }
+
   public ResponseSampler getResponseSampler() {
     return responseSampler;
   }
