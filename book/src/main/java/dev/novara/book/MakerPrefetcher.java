@@ -35,7 +35,7 @@ final class MakerPrefetcher {
   private static final int MAX_NEW_LEAVES = 6;
 
   /** A cursor of a later leaf ends after this many orders. */
-  private static final long MAX_LEAF_ORDERS = 256;
+  private static final long MAX_LEAF_ORDERS = 32;
 
   private final long base;
   private final long firstNode;
@@ -150,10 +150,11 @@ final class MakerPrefetcher {
     if (cursorCount != 0) {
       listNextNodes();
     }
-    if (takenRank >= 0) {
+    // The takers of a narrow book stay at a few long queues, and would restart the cursors often.
+    if (takenRank >= 0 && PriceTrie.isWide(base)) {
       selectLeaves(takenRank);
-      takenRank = -1;
     }
+    takenRank = -1;
   }
 
   private void selectLeaves(long rank) {
