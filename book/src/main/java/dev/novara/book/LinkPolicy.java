@@ -47,6 +47,9 @@ final class LinkPolicy {
   /** A leaf is <i>thin</i> if a horizon has room for this many like it. */
   private static final int THIN_LEAVES_PER_HORIZON = 64;
 
+  /** Takers keep the best leaves thin, so this many are read before any is skipped. */
+  private static final int MIN_THIN_LEAVES = 12;
+
   /** Fills move a best price towards its horizon, so each counts as this many steps of a review. */
   private static final int STEPS_PER_WORK_UNIT = 8;
 
@@ -154,10 +157,9 @@ final class LinkPolicy {
     for (int count = 0; count < LEAVES_PER_COMMIT; count++) {
       long quantity = PriceTotals.getQuantity(base, leaf);
       // The other leaves of a thin page are taken to be like this one, and are not read.
-      int skippedLeaves =
-          quantity < fullQuantity / THIN_LEAVES_PER_HORIZON
-              ? PriceTrie.getLaterLeaves(base, leaf)
-              : 0;
+      boolean isThin =
+          reviewedLeafCount >= MIN_THIN_LEAVES && quantity < fullQuantity / THIN_LEAVES_PER_HORIZON;
+      int skippedLeaves = isThin ? PriceTrie.getLaterLeaves(base, leaf) : 0;
       reviewedQuantity += quantity * (1 + Integer.bitCount(skippedLeaves));
       reviewedLeafCount += 1 + Integer.bitCount(skippedLeaves);
       if (reviewedQuantity >= fullQuantity / 2 || reviewedLeafCount >= leafCount / 2) {

@@ -172,6 +172,14 @@ final class LazyLinkTest {
   }
 
   @Test
+  void thinBestLevelDoesNotMoveTheHorizonPastTheLongQueueBehindIt() {
+    addAsks(0, NEAR_PRICE + 5, FAR_ORDER_COUNT);
+    addAsks(0, NEAR_PRICE - 1, 1);
+    addAsks(FAR_FIRM, FAR_PRICE, 8 * FAR_ORDER_COUNT);
+    assertThat(PriceTrie.toPrice((int) book.getLinker().getHorizon(SELL))).isEqualTo(NEAR_PRICE);
+  }
+
+  @Test
   void idleCommitsEmptyTheBacklog() {
     for (int count = 0; count < NEAR_ORDER_COUNT + FAR_ORDER_COUNT; count += 16) {
       book.commit();
