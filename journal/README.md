@@ -42,6 +42,9 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [The generational book](generational-book.md)
 - [Lazy links](lazy-links.md)
 - [Tuning the generational book](book-tuning.md)
+- [Old makers, wide prices and the horizon](maker-prefetch.md)
+- [Pooled nodes and a pipelined maintenance](pipelined-maintenance.md)
+- [A `fok` that exceeds its side](certain-kill.md)
 - [Book layout](book-layout.md). *Superseded by [the generational book](generational-book.md).*
 - [The book's loop for passive steps](book-loop.md). *Superseded by [the generational book](generational-book.md).*
 - [Prefetching in the book](book-prefetch.md). *Superseded by [the generational book](generational-book.md).*

@@ -73,6 +73,22 @@ had, explained about a tenth of the rate, and is not used. The guards' CPUs stay
 
 A wrong guess: both releases seemed to be capped at exactly 8.2M/s. The standby had overwritten the trace, and it applies whole blocks.
 
+## When the round sheds
+
+The exchange began at 2M steps/s. A deep book on a shared core applies less than that at any load, so it kept the slow core exactly when it needed a fast one. It now also begins at 250,000 BUSY answers a second,
+and a standby offers its CPUs while the active sequencer is loaded. [A lower rate of steps alone](busy-below-capacity.md#the-exchange-of-cpus-at-a-lower-rate-958dd59a) would also move the threads of a flow that sheds nothing.
+
+These are alternating whole runs of `87f9c15a` and the change, on 32 idle CPUs of Zen 3, with 3 s at each rate. Every run had `history_ok`. The host took 6.6% of the first run's CPU time.
+
+| Flow | BUSY at 2M/s, % | Late at 2M/s | Goodput at 40M/s, M/s | Late at 40M/s | Late notices |
+|---|---|---|---|---|---|
+| `wide_drift`, before | 43.7, 30.5, 31.9 | 137, 66, 36 | 1.35, 3.12, 3.09 | 14,478, 2,525, 2,075 | 512,512, 691, 0 |
+| After | 32.3, 19.4, 26.4 | 289, 106, 83 | 2.37, 3.75, 3.69 | 1,305, 2,284, 2,065 | 127, 1,141, 938 |
+| `deep_old_targets`, before | 37.3, 38.6, 33.2 | 41, 39, 61 | 2.33, 2.00, 2.57 | 1,159, 2,855, 7,463 | 8,753, 17,747, 375 |
+| After | 33.9, 15.6, 30.6 | 141, 113, 193 | 2.43, 3.05, 2.78 | 2,454, 2,473, 1,704 | 0, 1,176, 845 |
+
+It won all six pairs in BUSY and in goodput. **Late responses at 2M/s doubled or tripled in all six,** by 13-50 a second, and two runs had a maximum of 0.7 and 2 ms there. I kept it, because it serves 50,000-460,000 more requests a second at that rate.
+
 ## Interrupts
 
 On the 8-CPU host, the round without replication had 0.9-1.6% BUSY from 10,000/s to 1M/s. So the cause was not the host's speed or a cold cache, which I

@@ -505,6 +505,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [An overload made remote clients leave healthy gateways](overload-causes-rebind-storm.md)
 - [A remote firm's bind waited for the appliers' backlog](rebind-waits-for-applier-backlog.md)
 - [A gateway stays with a slow replica](gateway-stays-with-slow-replica.md)
+- [One pause in a steady load made the next maintenance a lump](maintenance-in-lumps-after-a-pause.md)
 
 ## Keys and grants
 

@@ -190,6 +190,7 @@ final class Layout {
     long headerBytes = pagesEnd / PriceTrie.PAGE_BYTES * PriceTrie.HEADER_BYTES;
     firstNode = BitUtil.align(pagesEnd + headerBytes, 64);
     nodeOrigin = firstNode - NURSERY / ORDER_BYTES * NODE_BYTES;
-    sizeBytes = nodeOrigin + tableEnd / ORDER_BYTES * NODE_BYTES;
+    // A prefetch can name the node after the last.
+    sizeBytes = nodeOrigin + (tableEnd / ORDER_BYTES + 1) * NODE_BYTES;
   }
 }
