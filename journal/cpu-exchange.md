@@ -87,7 +87,7 @@ These are alternating whole runs of `87f9c15a` and the change, on 32 idle CPUs o
 | `deep_old_targets`, before | 37.3, 38.6, 33.2 | 41, 39, 61 | 2.33, 2.00, 2.57 | 1,159, 2,855, 7,463 | 8,753, 17,747, 375 |
 | After | 33.9, 15.6, 30.6 | 141, 113, 193 | 2.43, 3.05, 2.78 | 2,454, 2,473, 1,704 | 0, 1,176, 845 |
 
-It won all six pairs in BUSY and in goodput. **Late responses at 2M/s doubled or tripled in all six,** by 13-50 a second, and two runs had a maximum of 0.7 and 2 ms there. I kept it, because it serves 50,000-460,000 more requests a second at that rate.
+It won all six pairs in BUSY and in goodput. **Late responses at 2M/s rose 1.6 to 3.4 times in all six,** by 13-50 a second, and two runs had a maximum of 0.7 and 2 ms there. I kept it, because it serves 50,000-460,000 more requests a second at that rate.
 
 ## Interrupts
 

@@ -31,7 +31,7 @@ and my first figures for those flows were of a half-loaded book. They showed 4M/
 | [A `fok` that exceeds its side reads no total](certain-kill.md). | `unfillable_fok` 1.5 (Zen 3) | |
 | [The exchange of CPUs also starts when the round sheds](cpu-exchange.md#when-the-round-sheds). | 1.04-1.5 in whole runs | |
 
-The early links have a price. Above about 1.5M/s a sequencer has too few idle commits to keep the backlog empty, where that limit was about 3M/s. Between those rates, the first far `fok` in a million orders is now BUSY once.
+Fewer early links have a price. By my estimate, above about 1.5M/s a sequencer has too few idle commits to keep the backlog empty, where that limit was about 3M/s. Between those rates, the first far `fok` in a million orders is now BUSY once.
 
 ## What lost
 
@@ -50,7 +50,7 @@ The early links have a price. Above about 1.5M/s a sequencer has too few idle co
   A test then showed the opposite error: a taker's last fill was not counted even if it removed its maker, so with equal quantities the takers overtook the cursor.
 - **Neither addition for wide books was free in the open,** which first lost 5%. Its takers alternate between a few long queues, and each move back restarted all leaf cursors. Its best level is also thin, so the review
   skipped a whole page, and twice as many orders were near. The leaf cursors now need a wide trie, and a review reads 12 leaves before it skips. The open is then level at 40M/s, and has about one point more BUSY at 5M/s.
-- **Takers passed the thin book's horizon only once in 2M steps,** and I took that for harmless. Each time makes the book eager for a million orders, so it was eager for half of the time or more.
+- **Takers passed the thin book's horizon only once in 3M steps,** and I took that for harmless. Each time makes the book eager for a million orders, so it was eager for half of the time or more.
 
 ## Checking
 

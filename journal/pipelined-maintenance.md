@@ -44,9 +44,9 @@ With old targets its loads took 53 ns a step instead of 61, but its passes took 
 | Variant of it | Result |
 |---|---|
 | 16 of its lines loaded beside the lanes' tails | 0.88 at 40M/s. At 2M/s the sweep grew by 290 ns, the time after a commit fell by 200, and BUSY rose from 32% to 39%. |
-| Slices of about 20 lines instead of 45 | More BUSY at 2M/s on three of six flows, and less on none. A slice has a dozen loops, whatever its size. |
+| Slices of about 20 lines instead of 45 | 0.4-3 points more BUSY at 2M/s on each of five flows. A slice has a dozen loops, whatever its size. |
 | A third pipeline for the links that spare time allows | BUSY at 2M/s was 32% with it, and 25% without. |
-| The same without the prefetch of the makers | 0.84-0.90 of the earlier book. A maker's record is known only from its node, so it costs two dependent misses. |
+| The same without the prefetch of the makers | 0.80-0.90 of the earlier book. A maker's record is known only from its node, so it costs two dependent misses. |
 
 ## Designs that were only bounded
 
