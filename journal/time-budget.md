@@ -136,3 +136,30 @@ Each BUSY request is assigned to the duty cycle that shed it, in percent of all 
 
 The thread is never short of time at 2M/s. A request is lost when a round, the time after it and the next round together exceed about 4.4 µs. On the deep book the largest part is the maintenance, whose lumps take 7-12 µs:
 it causes the first, the fourth and the fifth column, and raises the mean from which the planner sheds in advance. The next largest is the planned cutoff, which sheds while the mean round still commits 1.2-1.8 µs before a guard would answer.
+
+## After the work on those flows: `aaded7d1`
+
+The method is the same. The book and the round of `f3b245cf` took turns with these in one run for each flow, on the otherwise idle Zen 5. The rig has no exchange of CPUs, which is a large part of the gain in [whole runs](../docs/performance.md#hard-flows).
+
+| Flow and offered rate | Build | Applied; BUSY | Steps | Tails and slots | Copy, book, responses | Commit to next sweep | Lost rounds |
+|---|---|---|---|---|---|---|---|
+| `open`, 40M/s | Before | 8.7M/s | 35 | 1,054: 991, 1,482, 2,163 | 1,463: 1,472, 1,993, 2,453 | 1,143: 661, 2,694, 4,747 | 2.8% |
+| | After | 9.2M/s | 37 | 1,008: 951, 1,402, 2,063 | 1,518: 1,542, 2,033, 2,443 | 1,171: 651, 2,814, 4,838 | 2.7% |
+| `open`, 2M/s | Before | 4.9% | 2.7 | 526: 481, 681, 1,031 | 284: 200, 551, 1,102 | 370: 301, 500, 1,673 | 0.3% |
+| | After | 3.9% | 2.8 | 538: 491, 701, 1,022 | 283: 201, 541, 1,001 | 430: 291, 862, 1,943 | 0.3% |
+| `deep_book`, 40M/s | Before | 4.3M/s | 23 | 1,001: 971, 1,342, 1,803 | 1,596: 1,582, 2,183, 2,724 | 2,389: 661, 6,309, 10,786 | 3.5% |
+| | After | 4.3M/s | 25 | 1,044: 1,012, 1,402, 1,862 | 1,622: 1,633, 2,203, 2,644 | 2,473: 761, 6,180, 10,316 | 3.1% |
+| `deep_book`, 2M/s | Before | 27% | 3.2 | 590: 551, 791, 1,132 | 543: 470, 1,061, 1,672 | 574: 311, 661, 5,708 | 1.1% |
+| | After | 26% | 3.5 | 629: 581, 852, 1,222 | 566: 511, 1,062, 1,602 | 792: 341, 2,293, 5,709 | 0.9% |
+
+By the code, a round of `deep_book` now has four dependent rounds of misses whether or not it has a taker, and six with maintenance. A survivor's walk of the trie is part of those two. In this run that gained nothing:
+the flow's makers are mostly young, and its 16,000 levels mostly cached. `deep_old_targets` gained 1.1-1.5 times in the same rig, and `wide_drift` 1.2-1.5 times ([each change](maker-prefetch.md)).
+
+### What stands in the way of twice the goodput, and of 5% BUSY
+
+| Obstacle | The measurement that shows it |
+|---|---|
+| A round of a deep book waits about 2.3 µs for its tails, slots, buckets and commit, and keeps a margin of 0.9 µs, whatever the book does. | With [no work at all for far orders](pipelined-maintenance.md#designs-that-were-only-bounded), `old_targets` gained only 1.3 times. |
+| Java cannot prefetch without blocking, and a line of a 1 GiB book takes 25 ns even when 64 overlap. | The maintenance's loads alone take 93 of 420 ns a step with 10M orders. In C, a prefetch instruction hid two thirds of such a wait. |
+| On a shared core, 2M/s is about the capacity of a book of 10M orders. | Its whole runs apply 2-3M/s at 40M/s offered. Smaller slices of maintenance [only moved the BUSY](pipelined-maintenance.md#wrong-guesses) to another cause. |
+| The open's round has no slack that a planner can use. | [About 35 variants](busy-below-capacity.md) were within the noise or worse. |
