@@ -68,7 +68,7 @@ rig had shown 1.5 times 0.5.0 for 10M orders, where the whole run gave 1.0.
 ## After the tuning: `879222dc`
 
 No Zen 5 machine was available again. These figures are from 32 CPUs of Zen 3, so they do not compare with the first table; the limit is still the one that was counted for Zen 5. The rates and latencies are of the
-[five pairs](../docs/performance.md#the-open) with 0.5.0. The stages and shares are of the one run with under 1% steal time, among eight on another machine. The other seven had 6-28%.
+[five pairs](#the-open-of-879222dc-beside-050) with 0.5.0. The stages and shares are of the one run with under 1% steal time, among eight on another machine. The other seven had 6-28%.
 
 | Phase | Measured | The limit | Ratio | What its threads did |
 |---|---|---|---|---|
@@ -82,6 +82,26 @@ In the runs with 8% and 11% steal time, a quorum took 4-6 ms on average, and goo
 Old targets now give 4.2M/s, against 4.9M/s for 0.5.0.
 
 Three pairs with the first working version, `3bd75c6`, met such a host. It gave 2.6, 0.005 and 0.004M/s, with 51,751-96,439 late responses, against 4.5, 8.8 and 6.6M/s and 913-2,706 for `c8a3a3df`. That ratio is partly the host's.
+
+### The open of `879222dc` beside 0.5.0
+
+These are the bursts of `open.toml`, 40M/s for 2 s, in five alternating pairs. The steal time of this commit's runs was 6.2, 1.0, 4.6, 0.3 and 1.0%. Release 0.5.0 does not report it, and its third run met a busy host too.
+The host's [stops of its CPUs](bugs/responses-of-milliseconds.md) make the responses late.
+
+| Pair | Version | Goodput | BUSY | Late | Of them `late_other` | Maximum | Finality p99 | Late notices |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 0.5.0 | 6.34M/s | 84.1% | 638 | 228 | 61 µs | 8.7 ms | 78,147 |
+| | This one | 5.00M/s | 86.4% | 2,120 | 1,573 | 209 µs | 20.4 ms | 919,514 |
+| 2 | 0.5.0 | 5.94M/s | 85.1% | 1,277 | 692 | 50 µs | 8.6 ms | 49,469 |
+| | This one | 7.90M/s | 80.3% | 656 | 431 | 123 µs | 6.1 ms | 584 |
+| 3 | 0.5.0 | 3.07M/s | 90.5% | 4,725 | 3,446 | 842 µs | 21.8 ms | 1,455,121 |
+| | This one | 5.78M/s | 84.9% | 5,354 | 3,214 | 782 µs | 19.2 ms | 516,949 |
+| 4 | 0.5.0 | 6.15M/s | 84.6% | 2,865 | 2,136 | 155 µs | 8.2 ms | 35,931 |
+| | This one | 8.70M/s | 78.3% | 8,675 | 7,421 | 64 µs | 2.9 ms | 669 |
+| 5 | 0.5.0 | 8.87M/s | 77.8% | 1,059 | 890 | 45 µs | 5.1 ms | 0 |
+| | This one | 7.10M/s | 82.2% | 788 | 605 | 126 µs | 5.2 ms | 1,329 |
+
+Outside the burst, the slowest responses of pair 4 took 4.7 and 2.1 ms, for an unknown reason. Lanes that offered under 300,000 requests/s got 65-76% BUSY. With over 10% steal time, goodput can fall below 1M/s.
 
 ## What stands in the way
 
@@ -139,7 +159,7 @@ it causes the first, the fourth and the fifth column, and raises the mean from w
 
 ## After the work on those flows: `aaded7d1`
 
-The method is the same. The book and the round of `f3b245cf` took turns with these in one run for each flow, on the otherwise idle Zen 5. The rig has no exchange of CPUs, which is a large part of the gain in [whole runs](../docs/performance.md#hard-flows).
+The method is the same. The book and the round of `f3b245cf` took turns with these in one run for each flow, on the otherwise idle Zen 5. The rig has no exchange of CPUs, which [whole runs](../docs/performance.md#hard-flows) have. Those gained less than the rig on `deep_old_targets`, and [lost in the open](bugs/open-is-slower-than-in-0-6-0.md).
 
 | Flow and offered rate | Build | Applied; BUSY | Steps | Tails and slots | Copy, book, responses | Commit to next sweep | Lost rounds |
 |---|---|---|---|---|---|---|---|
