@@ -15,9 +15,8 @@
 - **Symptom:** The default `onStepsRevoked` did nothing, so a program that had not overridden it kept an accepted order that a failover had revoked.
 - **Fix:** With a resume step, the default throws `RevokedStepsException` for an epoch that ended at or after the resume step, if the state is new, damaged, behind the resume point, or of a boot that ended without `close`. The state file keeps that step until the replay has ended, so the next client throws too.
   A remote client does so in its first replay. A start without a state and without a resume step already ends in `EventGapException`.
-- **Rejected:** Throwing for every ended epoch would stop each client at a failover. Open results in the resume point lack all requests after it was stored. Throwing without a resume step, for a file of another boot that was not closed, stopped clients whose file was complete: one that was copied after a kill, or that an earlier release had written. A `TradingListener` does not throw, because the session's checkpoint holds only final positions.
+- **Rejected:** Throwing for every ended epoch would stop each client at a failover. Open results in the resume point lack all requests after it was stored. A `TradingListener` does not throw, because the session's checkpoint holds only final positions.
 - **Cost:** A program that resumes a bare client must override the method, even if it stores only final results.
-- **Still open:** Without a resume step, a file that a power loss has made old hides them. `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAnOldStateFileWithoutAResumeStep` is expected to fail.
 - **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsWhoseStateIsLost` and `RemoteResumeTest.defaultListenerCannotMissTheRevokedStepsOfAnEarlierClient`.
 
 ## A stale state file still hid them
@@ -25,8 +24,15 @@
 - **Found by:** An independent model tester.
 - **Symptom:** A program ran on one host, resumed on a second, and had a result revoked there. Back on the first host, it resumed from the same step, and the default did not throw.
 - **Cause:** A state whose position was not before the resume step counted as that of the program's last client.
-- **Fix:** Every resume logs a probe, which is final before the client can send. A replayed probe that follows the state's last step, and is not this client's, marks the steps from there on as untracked.
-- **Rejected:** Throwing at every resume, or for every epoch that another host led, would stop a program that has a complete state and never left its host.
-- **Cost:** Such a replay also reads the lane's malformed and rate-limited requests. A recovery without a replay can end just before its probe, and if the client stops then, the next resume takes that probe for another client's.
-- **Still open:** The state's last step is not stored, so a resume that stops before it has replayed the probe loses it. No probe is seen if the other client did not resume or was remote, or if the feed does not have the lane's key.
-- **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAResumeOnAnotherHost`, which failed before the fix, and `defaultListenerAcceptsTheProbesOfItsOwnState`. `defaultListenerCannotMissRevokedStepsOfAnotherHostAfterAnInterruptedResume` is expected to fail.
+- **Failed attempt:** A replayed probe of another client marked the steps after it as untracked. That missed a run that was remote or did not resume, a feed without the lane's key, and a resume that was interrupted before the probe.
+- **Fix:** Every resume stores its step as untracked, and the search for probes is gone. One epoch is exempt: that of the state's last response, if the lane is as that state left it and the next final epoch follows it directly. Only that lane can have had its open results.
+- **Cost:** The default also throws for a program that never left its host, if another host led since its resume step. Such a program needed the override for a reboot anyway.
+- **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAResumeOnAnotherHost`, `defaultListenerCannotMissRevokedStepsOfAnotherHostAfterAnInterruptedResume` and `defaultListenerCannotMissRevokedStepsOfAClientThatDidNotResume`.
+
+## An old state file hid them without a resume step
+
+- **Symptom:** After a power loss, a state file on a disk lacked the last results. A client without a resume step ignored their revocation.
+- **Cause:** Only a resume stored an untracked step, because an old file looks like a complete one that was copied after a kill.
+- **Fix:** A file of another boot that no `close` has marked stores its position as untracked, with or without a feed. The mark ends once the client has reported every ended epoch of the running venue.
+- **Cost:** The default also throws for a complete file that was copied after a kill. Files of format versions 1 and 2 have no mark of a close, and count as complete.
+- **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAnOldStateFileWithoutAResumeStep`, which was expected to fail before.

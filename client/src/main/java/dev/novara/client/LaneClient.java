@@ -590,8 +590,13 @@ public final class LaneClient implements OrderClient {
     if (channel.getFirstUndelivered() != channel.getNextSequence()) {
       session.publishSendAttempt(nowNanos);
     }
-    if (feed == null && finality.isCurrent() && receiver.isCaughtUp()) {
-      state.skipBootCheck(bootId);
+    if (recovery == null && finality.isCurrent() && receiver.isCaughtUp()) {
+      if (feed == null) {
+        state.skipBootCheck(bootId);
+      }
+      if (revokedSteps.isCaughtUp()) {
+        state.clearUntrackedStep();
+      }
     }
     if (recovery == null && channel.hasOnlyUnappliedRequests(nowNanos)) {
       receiver.releaseAwaitedStep();

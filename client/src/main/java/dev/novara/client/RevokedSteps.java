@@ -13,7 +13,8 @@ public interface RevokedSteps {
 
   /**
    * Returns whether an earlier client can have had results or events among these steps that get no
-   * {@code onRevoked} or {@code onEventRevoked}, because this client resumed without their state.
+   * {@code onRevoked} or {@code onEventRevoked}, because its state file may lack them. That is so
+   * after a resume, which can follow a run with another file, and after a crash of the host.
    */
   boolean mayIncludeUnreportedOutcomes();
 

@@ -7,7 +7,7 @@ public final class RevokedStepsException extends IllegalStateException {
   RevokedStepsException(RevokedSteps steps) {
     super(
         ("the steps of epoch %d from step %d on, and all steps of later epochs before epoch %d, were"
-                + " revoked, and this client has no state file that names their results and events:"
+                + " revoked, and this client's state may lack an earlier client's results and events among them:"
                 + " override onStepsRevoked, and revert those that your own data has open")
             .formatted(steps.getEpoch(), steps.getFirstStep(), steps.getNextEpoch()));
   }

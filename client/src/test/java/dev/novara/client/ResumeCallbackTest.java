@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.CallbackChecker.SimulatedCrash;
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.feed.FeedStep;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -224,16 +223,14 @@ final class ResumeCallbackTest extends ClientStartFixture {
     settle();
     assertThat(recorder.callbacks).containsExactly("steps revoked 1:2");
 
-    client = venue.openClient(0, 0, state, _ -> {}, options);
+    client = venue.openClient(0, 0, state, _ -> {}, createOptions().setFeed(createFeed()));
     settle();
     assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a state file that a power loss has made old looks like a complete copy",
-      failure = "Expecting code to raise a throwable")
-  void defaultListenerCannotMissRevokedStepsOfAnOldStateFileWithoutAResumeStep() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void defaultListenerCannotMissRevokedStepsOfAnOldStateFileWithoutAResumeStep(boolean hasFeed) {
     restOrder();
     byte[] flushedBytes = state.toArray(ValueLayout.JAVA_BYTE);
     client.offer(createOrder());
@@ -243,9 +240,27 @@ final class ResumeCallbackTest extends ClientStartFixture {
     state.copyFrom(MemorySegment.ofArray(flushedBytes));
     state.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, 1);
 
-    client = venue.openClient(0, 0, state, _ -> {}, createOptions().setFeed(createFeed()));
+    LaneClientOptions options = hasFeed ? createOptions().setFeed(createFeed()) : createOptions();
 
-    assertThatThrownBy(this::settle).isInstanceOf(RevokedStepsException.class);
+    for (int count = 0; count < 2; count++) {
+      client = venue.openClient(0, 0, state, _ -> {}, options);
+      for (int pollCount = 0; pollCount < 3; pollCount++) {
+        assertThatThrownBy(this::settle).isInstanceOf(RevokedStepsException.class);
+        for (int tick = 0; tick < SETTLE_TICKS; tick++) {
+          venue.tick();
+        }
+      }
+      client.close();
+    }
+    client = venue.openClient(0, 0, state, recorder, options);
+    settle();
+    assertThat(recorder.callbacks).containsExactly("steps revoked 1:2");
+
+    client = venue.openClient(0, 0, state, _ -> {}, options);
+    settle();
+    venue.failOver(0, 1, venue.log.getLastStep());
+    settle();
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
   }
 
   @Test
@@ -277,9 +292,6 @@ final class ResumeCallbackTest extends ClientStartFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the first resume overwrites the position that the state had reached",
-      failure = "Expecting code to raise a throwable")
   void defaultListenerCannotMissRevokedStepsOfAnotherHostAfterAnInterruptedResume() {
     LaneClientOptions options = loseResultOnAnotherHost();
     venue.openClient(0, 0, state, _ -> {}, options).close();
@@ -290,24 +302,47 @@ final class ResumeCallbackTest extends ClientStartFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, SETTLE_TICKS})
-  void defaultListenerAcceptsTheProbesOfItsOwnState(int pollCount) {
+  @ValueSource(ints = {0, 1})
+  void defaultListenerCannotMissRevokedStepsOfAClientThatDidNotResume(int host) {
     restOrder();
-    LaneClientOptions options = createOptions().setFeed(createFeed()).setResumeStep(1);
-    for (int seat : new int[] {1, 0}) {
-      client = venue.openClient(0, 0, state, _ -> {}, options);
-      for (int count = 0; count < pollCount; count++) {
-        venue.finalizeAll();
-        venue.tick();
-        client.poll();
-      }
-      runTicks();
-      venue.failOver(1, 0, venue.log.getLastStep());
-      runTicks();
-      venue.failOver(0, seat, venue.log.getLastStep());
+    client.close();
+    if (host == 1) {
+      venue.failOver(1, 0, 1);
     }
+    client = venue.openClient(host, 0, venue.allocateState(createOptions()), this, createOptions());
+    settle();
+    sendRequest(createOrder());
+    venue.failOver(0, 1, 1);
 
-    client = venue.openClient(0, 0, state, _ -> {}, options);
+    client =
+        venue.openClient(
+            0, 0, state, _ -> {}, createOptions().setFeed(createFeed()).setResumeStep(1));
+
+    assertThatThrownBy(this::settle)
+        .hasMessageContaining("epoch %d from step 2".formatted(host + 1));
+  }
+
+  @Test
+  void defaultListenerCannotMissTheStepsOfAnEpochThatNeverBecameFinal() {
+    restOrder();
+    venue.initialPromise = 2;
+    venue.failOver(0, 1, 1);
+
+    client =
+        venue.openClient(
+            0, 0, state, _ -> {}, createOptions().setFeed(createFeed()).setResumeStep(1));
+
+    assertThatThrownBy(this::settle).hasMessageContaining("before epoch 3");
+  }
+
+  @Test
+  void defaultListenerAcceptsFailoversToAnotherHostWithoutAResume() {
+    restOrder();
+    client.close();
+    venue.failOver(1, 0, 1);
+    venue.failOver(0, 1, 1);
+
+    client = venue.openClient(0, 0, state, _ -> {}, createOptions().setFeed(createFeed()));
     settle();
 
     assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);

@@ -65,7 +65,7 @@ final class ScriptedVenue implements AutoCloseable {
   private boolean isSequencerStopped;
   private int directoryCount;
   private int restoreCount;
-  private int initialPromise;
+  int initialPromise;
 
   private final class Host {
     final ControlBlock control;

@@ -39,6 +39,11 @@ public final class RevokedStepsReporter implements RevokedSteps {
     }
   }
 
+  /** Returns whether every epoch that is known to have ended has been reported. */
+  public boolean isCaughtUp() {
+    return nextIndex == finality.getEpochCount();
+  }
+
   /** Returns the last epoch whose predecessors have all been reported, or 0. */
   int getReportedEpoch() {
     return nextIndex == 0 ? 0 : finality.getEpoch(nextIndex - 1);
@@ -67,7 +72,6 @@ public final class RevokedStepsReporter implements RevokedSteps {
 
   @Override
   public boolean mayIncludeUnreportedOutcomes() {
-    long untrackedStep = state.getUntrackedStep();
-    return epoch != 0 && untrackedStep != 0 && firstStep >= untrackedStep && state.replayStep != 0;
+    return state.mayLackRevokedEntries(epoch, firstStep, nextEpoch);
   }
 }

@@ -135,13 +135,8 @@ public final class ClientState implements SavedRequests {
   /** Whether the state is of another boot, in which its last client was not closed. */
   private boolean isPossiblyOld;
 
-  /**
-   * The last step that the state had reached before {@link #resumeAt}. No probe of its own clients
-   * follows it.
-   */
-  private int lastTrackedEpoch = Integer.MAX_VALUE;
-
-  private long lastTrackedStep;
+  /** The epoch whose results and events are all in this state despite a resume, or 0. */
+  private int trackedEpoch;
 
   /** Loads the state at {@code address}, or initializes it if the memory is zeroed. */
   public ClientState(
@@ -326,19 +321,15 @@ public final class ClientState implements SavedRequests {
     }
     bindCluster(point.clusterId);
     // A state with a position before the point is not that of the program's last client.
-    if (isPossiblyOld
-        || eventStep < point.getStep()
-        || getUntrackedStep() != 0
-        || !areResultsIntact()
-        || !areEventsIntact()) {
-      storeUntrackedStep(point.getStep());
-    }
-    // The probe of an unfinished recovery can follow the state's position.
-    if (replayStep == 0 && (generation == laneGeneration || answeredEnd == publishedEnd)) {
-      boolean isAnswerLater = isAnswered(eventEpoch, eventStep);
-      lastTrackedEpoch = isAnswerLater ? answeredEpoch : eventEpoch;
-      lastTrackedStep = isAnswerLater ? answeredStep : eventStep - 1;
-    }
+    boolean isComplete =
+        generation == laneGeneration
+            && eventStep >= point.getStep()
+            && getUntrackedStep() == 0
+            && areResultsIntact()
+            && areEventsIntact();
+    // Only the lane that has answered in an epoch gets its open results and events.
+    trackedEpoch = isComplete ? answeredEpoch : 0;
+    storeUntrackedStep(point.getStep());
     raiseDeferredFloor();
     if (!hasInheritedEntries()) {
       if (!resumeCheck.isResumeIncomplete()) {
@@ -383,28 +374,32 @@ public final class ClientState implements SavedRequests {
   }
 
   /**
-   * Returns the step from which an earlier client can have had results or events that this state
-   * lacks, or 0. It lasts until the replay has ended.
+   * Returns whether an earlier client can have had results or events that this state lacks, among
+   * the steps that the start of {@code nextEpoch} at {@code firstStep} has revoked.
    */
-  public long getUntrackedStep() {
-    return getWord(UNTRACKED_STEP_OFFSET);
+  public boolean mayLackRevokedEntries(int epoch, long firstStep, int nextEpoch) {
+    boolean isTracked = epoch == trackedEpoch && nextEpoch == epoch + 1;
+    return epoch != 0 && !isTracked && getUntrackedStep() != 0 && firstStep >= getUntrackedStep();
   }
 
-  /** Returns whether {@link #recordProbe} can still have an effect. */
-  boolean needsProbes() {
-    return lastTrackedEpoch != Integer.MAX_VALUE && getUntrackedStep() == 0;
+  /** Records that the lane is not as this state's last client left it. */
+  public void clearTrackedEpoch() {
+    trackedEpoch = 0;
+  }
+
+  /** Records that every epoch in which an earlier client had open entries has been reported. */
+  public void clearUntrackedStep() {
+    if (getUntrackedStep() != 0) {
+      storeUntrackedStep(0);
+    }
   }
 
   /**
-   * Takes a replayed probe of another client. One that follows this state's last step shows that
-   * the program has since resumed with another state.
+   * Returns the step from which an earlier client can have had results or events that this state
+   * lacks, or 0. A resume sets it, and so does a boot that can have made the state old.
    */
-  void recordProbe(int epoch, long step) {
-    boolean isUntracked =
-        epoch == lastTrackedEpoch ? step > lastTrackedStep : epoch > lastTrackedEpoch;
-    if (isUntracked && needsProbes()) {
-      storeUntrackedStep(step);
-    }
+  private long getUntrackedStep() {
+    return getWord(UNTRACKED_STEP_OFFSET);
   }
 
   private void storeUntrackedStep(long step) {
@@ -414,7 +409,7 @@ public final class ClientState implements SavedRequests {
   /** Records that every outcome of the earlier clients has been reported. */
   void completeReplay() {
     replayStep = 0;
-    storeUntrackedStep(0);
+    clearUntrackedStep();
   }
 
   /**
@@ -507,6 +502,10 @@ public final class ClientState implements SavedRequests {
    * were sent and became final.
    */
   public void replayAfterBoot(ControlBlock control, boolean hasFeed) {
+    // A file of format version 1 or 2 has no boot id, and no close has marked it.
+    if (isPossiblyOld && getUntrackedStep() == 0 && getWord(BOOT_ID_OFFSET) != 0) {
+      storeUntrackedStep(getResumePoint().getStep());
+    }
     boolean isUnchecked = getWord(BOOT_ID_OFFSET) == UNCHECKED_BOOT_ID;
     boolean isCheckDue = eventStep != 0 && (isUnchecked || generation != control.getGeneration());
     if (isCheckDue && hasFeed && replayStep == 0) {

@@ -37,7 +37,6 @@ public final class RequestRecovery {
   private final long probeHeader;
   private final long retryIntervalNanos;
   private long lastProbeNanos;
-  private long lastPollNanos;
   private int probeEpoch;
   private long probeStep;
 
@@ -68,7 +67,7 @@ public final class RequestRecovery {
 
   /** Returns whether {@link #matchStep} needs the malformed and rate-limited requests. */
   public boolean needsRejections() {
-    return state.answeredEnd != state.getPublishedEnd() || state.needsProbes();
+    return state.answeredEnd != state.getPublishedEnd();
   }
 
   /** Returns REVOKED until a probe has a result. */
@@ -78,7 +77,6 @@ public final class RequestRecovery {
 
   /** Returns true when every old request is answered and no probe is in flight. */
   public boolean poll(long nowNanos) {
-    lastPollNanos = nowNanos;
     channel.poll(nowNanos, probeHandler, 1);
     if (channel.getFirstUndelivered() != channel.getNextSequence()) {
       return false;
@@ -130,25 +128,12 @@ public final class RequestRecovery {
         return;
       }
     }
-    if (state.replayStep != 0 && isProbeOfOtherClient(step)) {
-      state.recordProbe(step.getEpoch(), step.getStep());
-    }
     if (state.replayStep != 0
         && step.getStep() >= state.replayStep
         && RequestType.fromCode(step.getType()) != RequestType.INVALID) {
       state.raiseDeferredFloor();
       dispatcher.deliverReplayedStep(step);
     }
-  }
-
-  private boolean isProbeOfOtherClient(FeedStep step) {
-    if (step.getType() != OrderType.MALFORMED
-        || step.getRejectionTag() != RejectionTag.computeTag(lane, probeHeader, 0, 0)) {
-      return false;
-    }
-    // This client's probe can have become final since the last poll.
-    channel.poll(lastPollNanos, probeHandler, 1);
-    return step.getEpoch() != probeEpoch || step.getStep() != probeStep;
   }
 
   private boolean isRequestOf(FeedStep step, long sequence) {
