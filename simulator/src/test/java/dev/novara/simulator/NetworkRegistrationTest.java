@@ -3,7 +3,6 @@ package dev.novara.simulator;
 import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.ingress.BindMode;
@@ -30,6 +29,8 @@ class NetworkRegistrationTest {
   private static final int FIRM = 2;
   private static final long TIMEOUT_NANOS = 400 * MILLISECOND;
   private static final long INTERVAL_NANOS = Profile.FINALITY_BOUND_NANOS;
+  private static final IngressTiming TIMING =
+      new IngressTiming(1, Profile.FINALITY_BOUND_NANOS, Profile.ELECTION_TIMEOUT_NANOS);
 
   private final Cluster cluster =
       new Cluster(
@@ -178,26 +179,140 @@ class NetworkRegistrationTest {
     assertThat(bindWriter(other, 2, BindMode.TAKE_OVER)).isInstanceOf(Bound.class);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a network lane is in the sequencer's private memory, so its decision ends with it",
-      failure = "is canceled")
-  void cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed(
+      boolean isAdmissionClosed) {
     Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
     cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(3 * TIMEOUT_NANOS));
-    cluster.clients.forEach(Service::enable);
+    if (isAdmissionClosed) {
+      cluster.clients.forEach(Service::enable);
+    }
     cluster.runFor(TIMEOUT_NANOS * 3 / 2);
     pollFor(TIMEOUT_NANOS / 4, TIMEOUT_NANOS, connection);
 
     getActive().kill();
     cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(0));
-    pollFor(5 * TIMEOUT_NANOS, TIMEOUT_NANOS, connection);
+    pollFor(3 * TIMEOUT_NANOS, TIMEOUT_NANOS, connection);
 
     assertThat(isCanceled()).as("is canceled").isTrue();
   }
 
+  @Test
+  void cancelThatIsDueWithoutAQuorumPrecedesTheNextBindAfterARestartOfEverySequencer() {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
+    decideCancelWithoutReplicas(connection);
+
+    cluster.sequencers.forEach(Service::kill);
+    resumeReplicas(connection);
+    bindClient(firstGateway, 1, TIMEOUT_NANOS);
+
+    assertThat(isCanceled()).as("is canceled").isTrue();
+  }
+
+  /** Only the second gateway gets the decision, and it is paused until the firm has continued. */
+  @ParameterizedTest
+  @EnumSource(names = {"SET_TIMEOUT", "IF_UNUSED"})
+  void dueCancelOfAPausedGatewayDoesNotApplyAfterALaterBind(BindMode mode) {
+    decideCancelWithoutReplicas(bindClient(firstGateway, 1, TIMEOUT_NANOS));
+    secondGateway.setPaused(true);
+    firstGateway.kill();
+    cluster.sequencers.forEach(Service::kill);
+    cluster.waitUntil("the first gateway runs", firstGateway::isReady);
+    Connection connection = firstGateway.connect(FIRM);
+    resumeReplicas(connection);
+    var challenge = (Unbound) exchange(connection, new Bind(1, 0, TIMEOUT_NANOS, mode));
+    assertThat(exchange(connection, new Bind(1, challenge.challenge(), TIMEOUT_NANOS, mode)))
+        .isInstanceOf(Bound.class);
+
+    secondGateway.setPaused(false);
+    pollFor(TIMEOUT_NANOS, TIMEOUT_NANOS, connection);
+
+    assertThat(isCanceled()).as("is canceled").isFalse();
+  }
+
+  @Test
+  void sequencerWithoutAQuorumCountsNoSilenceWhileItLacksAGateway() {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
+    pollFor(TIMEOUT_NANOS / 4, TIMEOUT_NANOS, connection);
+    SequencerService active = getActive();
+    block(active, firstGateway);
+    cluster.replicas.forEach(replica -> replica.setPaused(true));
+    pollFor(2 * TIMEOUT_NANOS, TIMEOUT_NANOS, connection);
+
+    active.kill();
+    cluster.replicas.forEach(replica -> replica.setPaused(false));
+    pollFor(TIMEOUT_NANOS, TIMEOUT_NANOS, connection);
+
+    assertThat(isCanceled()).as("is canceled").isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SET_TIMEOUT", "TAKE_OVER", "IF_UNUSED"})
+  void clientKeepsItsFirmIfAnotherGatewayReachesARestartedSequencerFirst(BindMode mode) {
+    bindClient(firstGateway, 1, 0);
+    Connection other = restartSequencersWithPausedFirstGateway();
+    var challenge = (Unbound) exchange(other, new Bind(2, 0, 0, mode));
+    other.commands.add(new Bind(2, challenge.challenge(), 0, mode));
+    cluster.runFor(10 * MILLISECOND);
+
+    firstGateway.setPaused(false);
+    cluster.runFor(20 * MILLISECOND);
+
+    assertThat(other.notices).containsExactly(new Unbound(UnbindCause.FIRM_IN_USE, 0));
+  }
+
+  @Test
+  void gatewayThatStaysPausedHoldsNoFirmAtARestartedSequencer() {
+    bindClient(firstGateway, 1, 0);
+    Connection other = restartSequencersWithPausedFirstGateway();
+    long startNanos = getNowNanos();
+
+    assertThat(bindWriter(other, 2, BindMode.TAKE_OVER)).isInstanceOf(Bound.class);
+    assertThat(getNowNanos() - startNanos)
+        .isLessThan(TIMING.getLeaderTimeoutNanos() + 5 * INTERVAL_NANOS);
+  }
+
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 16);
+  }
+
+  /** Returns a connection to the second gateway, once that has a leader. */
+  private Connection restartSequencersWithPausedFirstGateway() {
+    firstGateway.setPaused(true);
+    cluster.sequencers.forEach(Service::kill);
+    Connection connection = secondGateway.connect(FIRM);
+    waitForChallenge(connection, 2, 0);
+    return connection;
+  }
+
+  /** Pauses the replicas, and lets the client poll again after its timeout. */
+  private void decideCancelWithoutReplicas(Connection connection) {
+    pollFor(TIMEOUT_NANOS / 4, TIMEOUT_NANOS, connection);
+    cluster.replicas.forEach(replica -> replica.setPaused(true));
+    cluster.clients.forEach(Service::enable);
+    cluster.runFor(TIMEOUT_NANOS * 3 / 2);
+    pollFor(TIMEOUT_NANOS / 4, TIMEOUT_NANOS, connection);
+  }
+
+  private void resumeReplicas(Connection connection) {
+    cluster.replicas.forEach(replica -> replica.setPaused(false));
+    waitForChallenge(connection, 1, TIMEOUT_NANOS);
+  }
+
+  private void waitForChallenge(Connection connection, long clientId, long timeoutNanos) {
+    cluster.runFor(MILLISECOND);
+    connection.notices.clear();
+    cluster.waitUntil(
+        "the gateway has a leader",
+        () -> {
+          if (connection.commands.isEmpty()) {
+            connection.commands.add(new Bind(clientId, 0, timeoutNanos));
+          }
+          return connection.notices.stream()
+              .anyMatch(notice -> notice instanceof Unbound unbound && unbound.challenge() != 0);
+        });
+    cluster.runFor(MILLISECOND);
   }
 
   /** Checks both limits of docs/cancel-on-disconnect.md, with 2 ms for the network and the log. */

@@ -52,7 +52,9 @@ final class BinarySession {
   private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
   private @Nullable Binding binding;
 
-  /** A session that has lost its epoch, link or leader. It reserves the firm for the next bind. */
+  /**
+   * A session that has ended through no act of its client. It reserves the firm for the next bind.
+   */
   private @Nullable IngressSession lostSession;
 
   private @Nullable CompletableFuture<OpenOrders> orderQuery;
@@ -127,11 +129,16 @@ final class BinarySession {
     if (messageCount > 0 && closeReason == null) {
       lastReceiveNanos = nowNanos;
       meanMessageCount = (3 * meanMessageCount + messageCount) / 4;
-      if (disconnectTimeoutNanos > 0) {
-        venue.markLive(firm, disconnectTimeoutNanos);
-      }
+      reportLiveness();
     }
     return messageCount;
+  }
+
+  /** Records a poll of the client, if it has named a timeout of cancel on disconnect. */
+  void reportLiveness() {
+    if (disconnectTimeoutNanos > 0 && closeReason == null) {
+      venue.markLive(firm, disconnectTimeoutNanos);
+    }
   }
 
   void schedulePoll() {
@@ -204,10 +211,10 @@ final class BinarySession {
 
   void unbind(UnboundCause cause, long challenge) {
     endBinding();
-    if (cause != UnboundCause.CHALLENGE
-        && cause != UnboundCause.EPOCH_ENDED
-        && cause != UnboundCause.LINK_LOST
-        && cause != UnboundCause.NO_SEQUENCER) {
+    if (cause == UnboundCause.REQUESTED
+        || cause == UnboundCause.REPLACED
+        || cause == UnboundCause.FIRM_IN_USE
+        || cause == UnboundCause.TIMED_OUT) {
       endReservation();
     }
     output.appendUnbound(cause, challenge);

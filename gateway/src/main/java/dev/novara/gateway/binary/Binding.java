@@ -102,8 +102,12 @@ final class Binding implements IngressSession.Listener {
     }
   }
 
+  /** Ends it. If it has had its fence, the owner keeps its reservation. */
   void close() {
-    if (ingress != null) {
+    if (ingress != null && token != 0) {
+      ingress.release();
+      owner.keepReservation(ingress);
+    } else if (ingress != null) {
       ingress.close();
     }
     if (replay != null) {
@@ -131,13 +135,6 @@ final class Binding implements IngressSession.Listener {
           owner.logOut(true, "disconnectTimeoutNanos must be 0, or at least the finality bound");
       case TOO_MANY_REQUESTS ->
           owner.logOut(false, "over " + IngressMessages.MAX_OPEN_REQUESTS + " unanswered requests");
-      case EPOCH_ENDED, LINK_LOST, NO_SEQUENCER -> {
-        if (ingress != null && token != 0) {
-          owner.keepReservation(ingress);
-          ingress = null;
-        }
-        owner.unbind(UnboundCause.valueOf(cause.name()), 0);
-      }
       default -> owner.unbind(UnboundCause.valueOf(cause.name()), newChallenge);
     }
   }

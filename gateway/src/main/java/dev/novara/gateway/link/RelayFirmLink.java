@@ -121,6 +121,12 @@ public final class RelayFirmLink implements FirmLink {
     }
 
     @Override
+    public void release() {
+      isClosed = true;
+      tasks.addTask(() -> requireNonNull(session).release());
+    }
+
+    @Override
     public void close() {
       isClosed = true;
       tasks.addTask(this::closeSession);

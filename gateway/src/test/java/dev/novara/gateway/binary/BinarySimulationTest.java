@@ -171,7 +171,7 @@ final class BinarySimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"EPOCH_ENDED", "LINK_LOST", "NO_SEQUENCER"})
+  @EnumSource(names = {"EPOCH_ENDED", "LINK_LOST", "NO_SEQUENCER", "EVENTS_LOST"})
   void aClientKeepsItsReservationDuringAnOutageUntilItCloses(UnbindCause cause) {
     startOutage(cause);
     runTicks(30 * TICKS_PER_BOUND);

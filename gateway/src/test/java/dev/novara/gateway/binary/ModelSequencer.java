@@ -165,6 +165,11 @@ final class ModelSequencer {
     }
 
     @Override
+    public void release() {
+      isEnded = true;
+    }
+
+    @Override
     public void close() {
       isEnded = true;
       if (equals(reservingSession)) {

@@ -34,6 +34,19 @@ final class ReplayFaultTest {
   }
 
   @Test
+  void clientKeepsItsReservationWhileItsGatewayCannotReadTheLog() {
+    appendFinalOrders(1);
+    log.firstStoredStep = 2;
+    for (SimulatedGateway each : subject.gateways) {
+      each.networkWrapper = ReplayFaultTest::reportArchiveOutage;
+    }
+
+    subject.runUntil(() -> subject.client.getLastFailure().contains("NO_REPLICA"));
+
+    assertThat(subject.sequencer.hasReservation()).isTrue();
+  }
+
+  @Test
   void clientLeavesAGatewayThatLosesTheReplicasDuringAReplay() {
     appendFinalOrders(1);
     gateway.networkWrapper =

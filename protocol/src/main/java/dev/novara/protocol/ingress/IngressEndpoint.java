@@ -44,6 +44,9 @@ public final class IngressEndpoint {
   /** By firm, the session that was bound last, until it is closed. */
   private final Int2ObjectHashMap<Session> reservations = new Int2ObjectHashMap<>();
 
+  /** By firm, the latest decision to cancel on disconnect that no sequencer has ended. */
+  private final Int2ObjectHashMap<DueCancel> dueCancels = new Int2ObjectHashMap<>();
+
   private final LivenessTracker liveness;
   private final LivenessTracker.PollConsumer pollSender = this::sendPoll;
 
@@ -160,6 +163,10 @@ public final class IngressEndpoint {
       return session;
     }
 
+    DueCancel dueCancel = dueCancels.get(firm);
+    if (dueCancel != null) {
+      leader.reportDueCancel(dueCancel);
+    }
     leader.sessions.put(session.id, session);
     int type = writerMode == null ? IngressMessages.BIND : IngressMessages.BIND_WRITER;
     BindMode sentMode = leader.isFirstVersion ? null : writerMode;
@@ -199,6 +206,7 @@ public final class IngressEndpoint {
     reportNanos = nowNanos;
     liveFirms.clear();
     liveness.reportPolls(nowNanos, pollSender);
+    reportDueCancels();
 
     for (int index = 0; index < links.size(); index++) {
       Link link = links.get(index);
@@ -216,6 +224,21 @@ public final class IngressEndpoint {
         link.epoch = 0;
         link.endSessions(UnbindCause.NO_SEQUENCER);
       }
+    }
+  }
+
+  private void reportDueCancels() {
+    Link leader = dueCancels.isEmpty() ? null : findLeader();
+    if (leader != null) {
+      dueCancels.values().forEach(leader::reportDueCancel);
+    }
+  }
+
+  /** A paused gateway can read the decisions of two sequencers in either order. */
+  private void addDueCancel(DueCancel cancel) {
+    DueCancel previous = dueCancels.get(cancel.firm());
+    if (previous == null || previous.epoch() <= cancel.epoch()) {
+      dueCancels.put(cancel.firm(), cancel);
     }
   }
 
@@ -313,6 +336,12 @@ public final class IngressEndpoint {
       }
     }
 
+    void reportDueCancel(DueCancel cancel) {
+      if (!isFirstVersion) {
+        cancel.writeMessage(writer, IngressMessages.DUE_CANCEL_REPORT);
+      }
+    }
+
     void sendReservationEnd(Session session) {
       if (!isFirstVersion) {
         writer.beginMessage(IngressMessages.END_RESERVATION, session.firm, session.id, 0);
@@ -331,6 +360,15 @@ public final class IngressEndpoint {
       }
       if (type == IngressMessages.NETWORK_LANES) {
         laneMask = key;
+        return;
+      }
+      if (type == IngressMessages.DUE_CANCEL || type == IngressMessages.END_DUE_CANCEL) {
+        var cancel = new DueCancel(firm, (int) key, getWord(buffer, offset, 0));
+        if (type == IngressMessages.DUE_CANCEL) {
+          addDueCancel(cancel);
+        } else if (cancel.equals(dueCancels.get(firm))) {
+          dueCancels.remove(firm);
+        }
         return;
       }
       if (type < IngressMessages.STATUS) {
@@ -364,6 +402,7 @@ public final class IngressEndpoint {
             other.endSessions(UnbindCause.EPOCH_ENDED);
           }
         }
+        reportDueCancels();
       }
       for (int index = openSessions.size() - 1; index >= 0 && newEpoch != 0; index--) {
         if (!openSessions.get(index).notifyFinality(finalStep)) {
@@ -474,7 +513,8 @@ public final class IngressEndpoint {
       links.forEach(other -> other.sendReservationEnd(this));
     }
 
-    void release() {
+    @Override
+    public void release() {
       if (link != null && !isEnded) {
         link.sessions.remove(id);
         link.writer.beginMessage(IngressMessages.RELEASE, firm, id, 0);

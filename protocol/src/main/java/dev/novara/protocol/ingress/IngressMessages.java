@@ -58,6 +58,9 @@ public final class IngressMessages {
   /** Key: token. Body: one request record, and its deadline on the clock of {@link #STATUS}. */
   public static final int TIMED_REQUEST = 10;
 
+  /** A {@link DueCancel} that the gateway has received. It precedes each bind of its firm. */
+  public static final int DUE_CANCEL_REPORT = 11;
+
   /** Key: the code of the gateway's tick size. It precedes the link's binds. */
   public static final int TICK_SIZE = 15;
 
@@ -86,6 +89,12 @@ public final class IngressMessages {
    * Key: one bit for each network lane of the sequencer. It starts a link of protocol version 2.
    */
   public static final int NETWORK_LANES = 22;
+
+  /** A {@link DueCancel}, which the gateway reports to each leader until its end. */
+  public static final int DUE_CANCEL = 23;
+
+  /** A {@link DueCancel} that no registration needs any more. */
+  public static final int END_DUE_CANCEL = 24;
 
   /** The bytes of a session's gateway records, with their headers, that may await a credit. */
   public static final int RECORD_WINDOW_BYTES = 16 << 10;
@@ -199,7 +208,7 @@ public final class IngressMessages {
       case RECORD -> bodyBytes > 0 && bodyBytes <= GatewayRecords.MAX_RECORD_BYTES;
       case TIMED_REQUEST -> bodyBytes == REQUEST_BYTES + Long.BYTES;
       case STATUS -> bodyBytes == Long.BYTES || bodyBytes == 2 * Long.BYTES;
-      case RECORD_CREDIT -> bodyBytes == Long.BYTES;
+      case RECORD_CREDIT, DUE_CANCEL_REPORT, DUE_CANCEL, END_DUE_CANCEL -> bodyBytes == Long.BYTES;
       case BOUND, UNBOUND -> bodyBytes == 2 * Long.BYTES;
       case RESPONSES -> bodyBytes > 0 && bodyBytes % RESPONSE_BYTES == 0;
       case EVENTS -> bodyBytes > 0 && bodyBytes % EVENT_BYTES == 0;

@@ -28,6 +28,9 @@ public interface IngressSession {
   /** Returns a final step through which the listener has all responses and events, or 0. */
   long getFinalStep();
 
+  /** Ends the session, and keeps its reservation until {@link #close}. No callback follows. */
+  void release();
+
   /**
    * Lets another client bind the firm. No callback follows. A session that was bound reserves the
    * firm for its client at every sequencer until this call, also after {@code onUnbound}.

@@ -14,10 +14,14 @@ import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.sequencer.ingress.Fence;
+import dev.novara.sequencer.ingress.IngressExchange;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.status.AtomicCounter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sequencer's part of {@code docs/cancel-on-disconnect.md}: it measures each registered firm's
@@ -25,7 +29,8 @@ import org.agrona.concurrent.status.AtomicCounter;
  * disconnected firms. It also counts each lane's event lag.
  *
  * <p>A cancel ends its registration. So the log tells a successor which cancels are due, and the
- * lane's {@link DueCancels} add those of the clients that have resumed since.
+ * lane's {@link DueCancels} or the {@link NetworkDueCancels} add those of the clients that have
+ * resumed since.
  */
 final class DisconnectMonitor {
   /** After 100 finality bounds without a heartbeat, a lane has no client and so no event lag. */
@@ -99,6 +104,17 @@ final class DisconnectMonitor {
 
   /** The lanes whose firms register with a bind, and whose session records stay empty. */
   private long networkLanes;
+
+  /** Supplies the lanes whose silence counts in isolation too, because every gateway reports. */
+  private LongSupplier fullyReportedLanes = () -> 0;
+
+  private @Nullable NetworkDueCancels networkDueCancels;
+  private final IntConsumer dueFirmAdder = this::addDueFirm;
+
+  /** The arguments of the last {@link #poll}. */
+  private int activeEpoch;
+
+  private long lastFinalStep;
 
   private static final class LaneWatch implements ControlSubmitter.CommitListener {
     final SessionRecord record;
@@ -177,8 +193,10 @@ final class DisconnectMonitor {
     }
   }
 
-  void setGatewayLanes(long laneMask) {
-    networkLanes = laneMask;
+  void setIngress(IngressExchange exchange) {
+    networkLanes = exchange.getLaneMask();
+    fullyReportedLanes = exchange::getFullyReportedLaneMask;
+    networkDueCancels = new NetworkDueCancels(exchange.getDueCancels(), controls);
   }
 
   /**
@@ -187,6 +205,8 @@ final class DisconnectMonitor {
    */
   boolean trySubmitFence(Fence fence) {
     int firm = fence.getFirm();
+    // A gateway's report of a due cancel precedes its bind, but can follow the last scan.
+    takeDueCancelReports();
     if (isCancelDue(firm)) {
       return false;
     }
@@ -218,6 +238,9 @@ final class DisconnectMonitor {
   void resetRegistrations() {
     openLanes = 0;
     dueFirms.clear();
+    if (networkDueCancels != null) {
+      networkDueCancels.clearDecisions();
+    }
     for (LaneWatch watch : lanes) {
       watch.controlStep = 0;
       watch.confirmationStep = -1;
@@ -249,7 +272,7 @@ final class DisconnectMonitor {
     wasJustConnected[firm] = true;
   }
 
-  /** No silence counts while the reports of other lane directories cannot arrive. */
+  /** Sets whether the reports that the replicas relay cannot arrive. */
   void setIsolated(boolean isIsolated) {
     this.isIsolated = isIsolated;
   }
@@ -281,15 +304,22 @@ final class DisconnectMonitor {
 
   /** Returns the count of steps that it requested. {@code epoch} is 0 if it may request none. */
   int poll(long nowNanos, int epoch, long finalStep) {
+    activeEpoch = epoch;
+    lastFinalStep = finalStep;
     long elapsedNanos = nowNanos - lastScanNanos;
     if (elapsedNanos >= scanIntervalNanos || elapsedNanos < 0) {
       lastScanNanos = nowNanos;
       if (!isRebuilding) {
         areRegistrationStepsStored = controls.getProtocolVersion() > ProtocolVersions.FIRST;
       }
+      takeDueCancelReports();
       for (int lane = 0; lane < lanes.length; lane++) {
         // When the whole host stops, the clients stop too: a long interval counts as a short one.
         scanLane(lane, Math.clamp(elapsedNanos, 0, 4 * scanIntervalNanos), epoch, finalStep);
+      }
+      if (networkDueCancels != null) {
+        networkDueCancels.removeFinalDecisions(finalStep);
+        networkDueCancels.publishDecisions();
       }
     }
     if (openLanes == 0 || !submitter.isIdle()) {
@@ -300,6 +330,12 @@ final class DisconnectMonitor {
       nextLane = (nextLane + 1) % lanes.length;
     } while ((openLanes & 1L << nextLane) == 0);
     return continuePass(nextLane, epoch, finalStep);
+  }
+
+  private void takeDueCancelReports() {
+    if (networkDueCancels != null && activeEpoch != 0 && submitter.isIdle()) {
+      networkDueCancels.takeReports(lastFinalStep, finalHistory, dueFirmAdder);
+    }
   }
 
   private void scanLane(int lane, long elapsedNanos, int epoch, long finalStep) {
@@ -321,13 +357,14 @@ final class DisconnectMonitor {
     boolean isNewRequest = requestId != watch.scannedRequestId;
     int endFirm = isNewRequest ? Limits.MAX_FIRMS : getEndFirm();
     watch.scannedRequestId = requestId;
+    boolean countsSilence = !isIsolated || (fullyReportedLanes.getAsLong() >>> lane & 1) != 0;
     boolean needsPass = watch.record.isRequestPending() && watch.confirmationStep < 0;
     for (int firm = lane; firm < endFirm; firm += lanes.length) {
       if (!isNewRequest && !wasRegistered[firm] && !controls.hasFirm(firm)) {
         continue;
       }
       long requestedNanos = readRequestedNanos(watch, firm);
-      if (!isIsolated) {
+      if (countsSilence) {
         silentNanos[firm] += wasJustConnected[firm] ? firstSilentNanos : elapsedNanos;
       }
       boolean isNewlyRegistered = !isRebuilding && pollRegistrationStart(firm);
@@ -403,7 +440,7 @@ final class DisconnectMonitor {
       watch.record.publishExpiredHeartbeat(watch.heartbeat);
       hasExpired = true;
     }
-    if ((networkLanes >>> (firm % lanes.length) & 1) == 0) {
+    if (!isNetworkFirm(firm)) {
       gate.setRequestedTimeout(firm, hasExpired ? 0 : requestedNanos);
     }
     return requestedNanos;
@@ -490,15 +527,26 @@ final class DisconnectMonitor {
       } else if (epoch != 0 && registrationStep == 0) {
         // A snapshot of protocol version 1 does not show whether the registration is a later one.
         cancels.removeFirm(index);
-      } else if (epoch != 0 && !dueFirms.get(firm)) {
+      } else if (epoch != 0) {
         addDueFirm(firm);
       }
     }
   }
 
   private void addDueFirm(int firm) {
+    if (dueFirms.get(firm)) {
+      return;
+    }
+
     dueFirms.set(firm);
     cancelCounter.incrementRelease();
+    if (networkDueCancels != null && isNetworkFirm(firm)) {
+      networkDueCancels.addDecision(firm, activeEpoch, lastFinalStep);
+    }
+  }
+
+  private boolean isNetworkFirm(int firm) {
+    return (networkLanes >>> (firm % lanes.length) & 1) != 0;
   }
 
   private boolean isCancelDue(int firm) {

@@ -64,7 +64,7 @@ public final class VenueController implements ControlHandler {
 
   /** Serves the binds of the ingress threads. Call it before the first poll. */
   public void setIngress(IngressExchange exchange, BooleanSupplier hasQuorum) {
-    disconnectMonitor.setGatewayLanes(exchange.getLaneMask());
+    disconnectMonitor.setIngress(exchange);
     fenceSubmitter =
         new FenceSubmitter(exchange, controls, hasQuorum, submitter, disconnectMonitor);
   }

@@ -41,6 +41,14 @@ final class FirmSession {
   /** It outlasts the session's epoch, and standbys have it too. */
   @Nullable Reservation reservation;
 
+  /** The client of the last bind or reservation, which has no need to await reservations. */
+  @Nullable Long lastClientId;
+
+  /** Whether the bind gives way to a reservation that arrives before its fence. */
+  boolean awaitsReservations;
+
+  long bindNanos;
+
   /** Such a session also has at most one request in the lane. */
   boolean writesRecords;
 

@@ -4,6 +4,7 @@ import dev.novara.book.VenueControls;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.TickSizeCodes;
+import dev.novara.protocol.ingress.DueCancel;
 import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressTiming;
@@ -33,6 +34,8 @@ final class GatewayLink {
   private @Nullable Connection connection;
   private boolean isOpen;
   private boolean isFirstVersion;
+  private boolean isTimedOut;
+  private boolean areReservationsUnknown = true;
   private int retryIntervals;
   private long retryNanos;
   private long openNanos;
@@ -100,8 +103,10 @@ final class GatewayLink {
     tickSizeCode = code;
   }
 
-  void setFaultBits(long bits) {
-    faultBits = bits;
+  /** Takes the end of a report, which follows the gateway's reservations. */
+  void onReport(long newFaultBits) {
+    faultBits = newFaultBits;
+    areReservationsUnknown = false;
   }
 
   /** Returns the bits of the {@link GatewayFault}s that the open link has reported last. */
@@ -122,6 +127,19 @@ final class GatewayLink {
     return isOpen && nowNanos - messageNanos <= timing.getSilenceNanos();
   }
 
+  /** Returns whether the gateway is a member, and has sent no message recently. */
+  boolean isMissing(long nowNanos) {
+    return address != null && !isPresent(nowNanos);
+  }
+
+  /**
+   * Returns whether the gateway may run and have reservations that have not arrived. That holds
+   * from the start, and from a close by the gateway, until a report or a failure of the connection.
+   */
+  boolean areReservationsUnknown() {
+    return areReservationsUnknown && address != null;
+  }
+
   /** Returns whether each other sequencer that can reach the gateway has connected by now. */
   boolean isSettled(long nowNanos) {
     return nowNanos - openNanos > (MAX_RETRY_INTERVALS + 1L) * timing.getReportIntervalNanos();
@@ -133,6 +151,7 @@ final class GatewayLink {
       connection = network.connect(address, Principal.ofGateway(gatewayIndex));
       messageNanos = nowNanos;
     } else if (connection != null && nowNanos - messageNanos > timing.getLinkTimeoutNanos()) {
+      isTimedOut = true;
       connection.close();
     }
   }
@@ -152,6 +171,8 @@ final class GatewayLink {
   }
 
   void onClosed(long nowNanos) {
+    areReservationsUnknown = isOpen && !isTimedOut && !areReservationsUnknown;
+    isTimedOut = false;
     writer.setConnection(null);
     connection = null;
     isOpen = false;
@@ -182,6 +203,13 @@ final class GatewayLink {
   void sendNetworkLanes(long laneMask) {
     if (!isFirstVersion) {
       writer.beginMessage(IngressMessages.NETWORK_LANES, 0, laneMask, 0);
+    }
+  }
+
+  /** {@code type} is {@code DUE_CANCEL} or {@code END_DUE_CANCEL}. */
+  void sendDueCancel(int type, DueCancel cancel) {
+    if (isOpen && !isFirstVersion) {
+      cancel.writeMessage(writer, type);
     }
   }
 

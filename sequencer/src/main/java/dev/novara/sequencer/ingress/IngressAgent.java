@@ -8,7 +8,9 @@ import dev.novara.consensus.EventLog;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.ingress.BindMode;
+import dev.novara.protocol.ingress.DueCancel;
 import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.ingress.IngressShards;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.UnbindCause;
 import dev.novara.protocol.net.MemberState;
@@ -20,6 +22,8 @@ import dev.novara.sequencer.round.PenaltyView;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.IdleStrategy;
@@ -41,7 +45,7 @@ public final class IngressAgent implements Agent {
   private static final long MAX_WAIT_NANOS = 1_000_000;
 
   private final int shard;
-  private final long networkLaneMask;
+  private final IngressShards shards;
   private final Network network;
   private final IngressTiming timing;
   private final IngressExchange exchange;
@@ -65,6 +69,7 @@ public final class IngressAgent implements Agent {
 
   private long checkNanos;
   private GatewayLink[] links;
+  private Set<DueCancel> sentDueCancels = Set.of();
   private MemberState memberState = MemberState.INITIAL;
 
   public IngressAgent(
@@ -79,7 +84,7 @@ public final class IngressAgent implements Agent {
       Counters allCounters,
       EventLog eventLog) {
     this.shard = shard;
-    networkLaneMask = setup.shards().laneMask();
+    shards = setup.shards();
     this.exchange = exchange;
     this.controls = controls;
     this.clock = clock;
@@ -99,6 +104,7 @@ public final class IngressAgent implements Agent {
             setup.shards(),
             shard,
             link -> hasTickSizeConflict(link, controls),
+            () -> Arrays.stream(links).anyMatch(GatewayLink::areReservationsUnknown),
             controls,
             timing,
             exchange.getFences(),
@@ -119,7 +125,7 @@ public final class IngressAgent implements Agent {
     int workCount = scheduler.pollResponses(nowNanos) + recordScheduler.forwardRecords();
     boolean isNetworkDue = !scheduler.hasRequests() || nowNanos - networkNanos >= 0;
     if (scheduler.isBatchComplete()) {
-      workCount += isNetworkDue ? forwardLog() : 0;
+      workCount += isNetworkDue ? forwardLog(nowNanos) : 0;
       workCount += scheduler.sendBatch(nowNanos);
     } else if (nowNanos - networkNanos < MIN_NETWORK_DELAY_NANOS) {
       // The events and the final step wait for the end of the batch, and go in the same frame.
@@ -185,13 +191,13 @@ public final class IngressAgent implements Agent {
   }
 
   /** No request is in a lane, so the responses precede the events that this call forwards. */
-  private int forwardLog() {
+  private int forwardLog(long nowNanos) {
     if (getEpoch() == 0) {
-      return binder.advanceBinds(0, forwarder);
+      return binder.advanceBinds(0, forwarder, nowNanos);
     }
     // A step's events are published before it is replicated.
     forwardedStep = exchange.getFinalStep();
-    return forwarder.forwardEvents() + binder.advanceBinds(forwardedStep, forwarder);
+    return forwarder.forwardEvents() + binder.advanceBinds(forwardedStep, forwarder, nowNanos);
   }
 
   /** Connects to each gateway that the operator has added, and no longer to a removed one. */
@@ -210,8 +216,36 @@ public final class IngressAgent implements Agent {
     }
   }
 
+  /** Sends the new decisions to cancel on disconnect, and the ends of reported ones. */
+  @SuppressWarnings("ReferenceEquality") // Each change publishes a new set.
+  private void forwardDueCancels() {
+    Set<DueCancel> cancels = exchange.getDueCancels().getDecidedCancels();
+    if (cancels != sentDueCancels) {
+      for (DueCancel cancel : cancels) {
+        if (!sentDueCancels.contains(cancel)) {
+          Arrays.stream(links).forEach(link -> sendDueCancel(link, cancel));
+        }
+      }
+      sentDueCancels = cancels;
+    }
+
+    Queue<DueCancel> endedCancels = exchange.getDueCancels().getEndedCancels(shard);
+    for (DueCancel cancel = endedCancels.poll(); cancel != null; cancel = endedCancels.poll()) {
+      for (GatewayLink link : links) {
+        link.sendDueCancel(IngressMessages.END_DUE_CANCEL, cancel);
+      }
+    }
+  }
+
+  private void sendDueCancel(GatewayLink link, DueCancel cancel) {
+    if (shards.findShard(cancel.firm()) == shard) {
+      link.sendDueCancel(IngressMessages.DUE_CANCEL, cancel);
+    }
+  }
+
   private int pollNetwork(long timeoutNanos) {
     long startNanos = clock.nanoTime();
+    forwardDueCancels();
     for (GatewayLink link : links) {
       link.sendStatus(getEpoch(), forwardedStep, startNanos);
       link.getWriter().flush();
@@ -219,13 +253,15 @@ public final class IngressAgent implements Agent {
     int workCount = network.poll(linkHandler, timeoutNanos);
     // The start of the poll is the time through which all received messages were read.
     int presentCount = 0;
+    boolean isGatewayMissing = false;
     for (GatewayLink link : links) {
       link.maintainConnection(startNanos);
+      isGatewayMissing |= link.isMissing(startNanos);
       // A standby that is first to reconnect must not take the lead for that.
       presentCount +=
           link.isPresent(startNanos) && (getEpoch() != 0 || link.isSettled(startNanos)) ? 1 : 0;
     }
-    exchange.publishCycle(shard, presentCount > 0);
+    exchange.publishCycle(shard, presentCount > 0, !isGatewayMissing);
     if (startNanos - checkNanos >= timing.getReportIntervalNanos()) {
       checkNanos = startNanos;
       followMemberState(startNanos);
@@ -249,7 +285,8 @@ public final class IngressAgent implements Agent {
       GatewayLink link = findLink(connection);
       if (link != null) {
         link.onConnected(connection, clock.nanoTime());
-        link.sendNetworkLanes(networkLaneMask);
+        link.sendNetworkLanes(shards.laneMask());
+        sentDueCancels.forEach(cancel -> sendDueCancel(link, cancel));
         eventLog.log("ingress %d is connected to gateway%d", shard, link.getGatewayIndex());
       }
     }
@@ -320,12 +357,24 @@ public final class IngressAgent implements Agent {
                     IngressMessages.getEpoch(getWord(buffer, offset, 1)),
                     getWord(buffer, offset, 2)));
         case IngressMessages.END_RESERVATION -> binder.onReservationEnd(link, key, firm);
+        case IngressMessages.DUE_CANCEL_REPORT ->
+            onDueCancelReport(link, new DueCancel(firm, (int) key, getWord(buffer, offset, 0)));
         case IngressMessages.POLLS -> onPolls(key, buffer, offset, length);
         case IngressMessages.LIVE_FIRMS -> {
-          link.setFaultBits(key);
+          link.onReport(key);
           onLiveFirms(buffer, offset, length);
         }
         default -> throw new MalformedDataException("a gateway sent a message of type " + type);
+      }
+    }
+
+    /** A FIX session keeps its registration in a later epoch, so only its reservation shows it. */
+    private void onDueCancelReport(GatewayLink link, DueCancel cancel) {
+      if (shards.findShard(cancel.firm()) == IngressShards.NO_SHARD
+          || binder.hasReservationAfter(cancel.firm(), cancel.epoch())) {
+        link.sendDueCancel(IngressMessages.END_DUE_CANCEL, cancel);
+      } else if (getEpoch() != 0) {
+        exchange.getDueCancels().getReportedCancels().add(cancel);
       }
     }
 

@@ -27,12 +27,14 @@ public final class IngressExchange {
   private static final int ACKNOWLEDGED_WORD = 0;
   private static final int REACHES_GATEWAY = 1;
   private static final int CYCLE_COUNT = 2;
-  private static final int GATEWAY_MASKS = 3;
+  private static final int REACHES_ALL_GATEWAYS = 3;
+  private static final int GATEWAY_MASKS = 4;
 
   private static final long NO_POLL = Long.MAX_VALUE;
 
   private final IngressShards shards;
   private final RecordExchange records;
+  private final DueCancelExchange dueCancels;
   private final AtomicLongArray words;
   private final AtomicLongArray liveFirms = new AtomicLongArray(IngressMessages.FIRM_SET_WORDS);
 
@@ -47,6 +49,7 @@ public final class IngressExchange {
   public IngressExchange(IngressShards shards, RecordExchange records) {
     this.records = records;
     this.shards = shards;
+    dueCancels = new DueCancelExchange(shards);
     words = new AtomicLongArray((shards.shardCount() + 3) * WORDS_PER_PADDED_LINE);
     cycleCounts = new long[shards.shardCount()];
     advanceNanos = new long[shards.shardCount()];
@@ -57,6 +60,10 @@ public final class IngressExchange {
 
   public RecordExchange getRecords() {
     return records;
+  }
+
+  public DueCancelExchange getDueCancels() {
+    return dueCancels;
   }
 
   /** Returns one bit for each network lane. */
@@ -98,6 +105,17 @@ public final class IngressExchange {
       }
     }
     return shards.laneMask();
+  }
+
+  /** Returns the network lanes whose shard gets the reports of every gateway. */
+  public long getFullyReportedLaneMask() {
+    long mask = 0;
+    for (int shard = 0; shard < shards.shardCount(); shard++) {
+      if (words.getAcquire(getIndex(shard, REACHES_ALL_GATEWAYS)) != 0) {
+        mask |= shards.getLaneMask(shard);
+      }
+    }
+    return mask;
   }
 
   /**
@@ -172,7 +190,8 @@ public final class IngressExchange {
     words.setRelease(getIndex(shard, ACKNOWLEDGED_WORD), epochWord);
   }
 
-  void publishCycle(int shard, boolean reachesGateway) {
+  void publishCycle(int shard, boolean reachesGateway, boolean reachesAllGateways) {
+    words.setRelease(getIndex(shard, REACHES_ALL_GATEWAYS), reachesAllGateways ? 1 : 0);
     words.setRelease(getIndex(shard, REACHES_GATEWAY), reachesGateway ? 1 : 0);
     int index = getIndex(shard, CYCLE_COUNT);
     words.setRelease(index, words.getPlain(index) + 1);

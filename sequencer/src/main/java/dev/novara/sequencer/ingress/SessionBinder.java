@@ -13,6 +13,7 @@ import dev.novara.sequencer.ingress.FirmSession.Reservation;
 import dev.novara.sequencer.ingress.FirmSession.State;
 import java.util.ArrayList;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.ArrayListUtil;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ final class SessionBinder {
   /** Whether a link's tick size differs from the logged one, which another link still has. */
   private final Predicate<GatewayLink> hasTickSizeConflict;
 
+  /** Whether a link has {@link GatewayLink#areReservationsUnknown}. */
+  private final BooleanSupplier areReservationsUnknown;
+
   private final VenueControls controls;
   private final IngressTiming timing;
   private final Queue<Fence> fences;
@@ -52,6 +56,7 @@ final class SessionBinder {
       IngressShards shards,
       int shard,
       Predicate<GatewayLink> hasTickSizeConflict,
+      BooleanSupplier areReservationsUnknown,
       VenueControls controls,
       IngressTiming timing,
       Queue<Fence> fences,
@@ -60,6 +65,7 @@ final class SessionBinder {
     this.shards = shards;
     this.shard = shard;
     this.hasTickSizeConflict = hasTickSizeConflict;
+    this.areReservationsUnknown = areReservationsUnknown;
     this.controls = controls;
     this.timing = timing;
     this.fences = fences;
@@ -114,6 +120,10 @@ final class SessionBinder {
     session.link = link;
     session.sessionId = sessionId;
     session.clientId = clientId;
+    session.awaitsReservations =
+        (session.lastClientId == null || session.lastClientId != clientId)
+            && areReservationsUnknown.getAsBoolean();
+    session.bindNanos = nowNanos;
     session.token = token;
     session.timeoutNanos = timeoutNanos;
     session.mode = mode;
@@ -139,7 +149,23 @@ final class SessionBinder {
     FirmSession session = getOrCreateSession(firm);
     if (session.reservation == null || !reservation.isOlderThan(session.reservation)) {
       session.reservation = reservation;
+      session.lastClientId = reservation.clientId();
+      if (session.state == State.DRAINING
+          && session.awaitsReservations
+          && session.clientId != reservation.clientId()) {
+        session.unbind(UnbindCause.FIRM_IN_USE);
+      }
     }
+  }
+
+  /**
+   * Returns whether a gateway has reported a session of {@code firm} after {@code earlierEpoch}.
+   */
+  boolean hasReservationAfter(int firm, int earlierEpoch) {
+    FirmSession session = sessionsByFirm[firm];
+    return session != null
+        && session.reservation != null
+        && session.reservation.epoch() > earlierEpoch;
   }
 
   void onReservationEnd(GatewayLink link, long sessionId, int firm) {
@@ -177,12 +203,13 @@ final class SessionBinder {
    * Advances the open binds, and returns the count that changed their state. Call it only while no
    * request is in a lane, so that none follows its fence.
    */
-  int advanceBinds(long finalStep, EventResender resender) {
+  int advanceBinds(long finalStep, EventResender resender, long nowNanos) {
     int workCount = 0;
     for (int index = bindingSessions.size() - 1; index >= 0; index--) {
       FirmSession session = bindingSessions.get(index);
       boolean isLastFenceFinal = session.fence == null || session.fence.isFinal(finalStep);
-      if (session.state == State.DRAINING && isLastFenceFinal) {
+      if (session.state == State.DRAINING && isLastFenceFinal && !isDeferred(session, nowNanos)) {
+        session.lastClientId = session.clientId;
         session.state = State.FENCING;
         session.fence =
             new Fence(
@@ -229,6 +256,13 @@ final class SessionBinder {
       }
     }
     counters.sessions.setRelease(boundCount);
+  }
+
+  /** A gateway that has not reported within the leader timeout counts as silent. */
+  private boolean isDeferred(FirmSession session, long nowNanos) {
+    return session.awaitsReservations
+        && nowNanos - session.bindNanos <= timing.getLeaderTimeoutNanos()
+        && areReservationsUnknown.getAsBoolean();
   }
 
   private long selectTickSizeCode(@Nullable GatewayLink link) {
