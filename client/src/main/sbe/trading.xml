@@ -119,4 +119,10 @@
     <field name="lastOrderId" id="2" type="int64"/>
     <field name="hasMore" id="3" type="Flag"/>
   </sbe:message>
+  <sbe:message name="ReplayedRejection" id="32">
+    <field name="step" id="1" type="int64"/>
+    <field name="tag" id="2" type="int64"/>
+    <field name="epoch" id="3" type="int32"/>
+    <field name="resultCode" id="4" type="uint8"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -131,6 +131,7 @@ public final class SequencerNode {
     if (ingress != null) {
       var exchange = new IngressExchange(ingress.shards(), records);
       queues.setIngress(exchange);
+      engine.setNetworkLanes(exchange.getLaneMask());
       controller.setIngress(exchange, proposer::hasSyncedQuorum);
       clientMonitor.setNetworkLanes(exchange.getLaneMask(), exchange::getReachedLaneMask);
       proposer.getOwnReport().setGatewayMaskSource(exchange::getGatewayMask);

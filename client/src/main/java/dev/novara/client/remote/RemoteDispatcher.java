@@ -1,5 +1,6 @@
 package dev.novara.client.remote;
 
+import dev.novara.protocol.RejectionTag;
 import static dev.novara.client.recovery.OpenQueue.HEADER_OFFSET;
 import static dev.novara.client.recovery.OpenQueue.STEP_OFFSET;
 import static dev.novara.client.recovery.OpenQueue.TIME_OFFSET;
@@ -159,6 +160,27 @@ public final class RemoteDispatcher {
     }
     callbackCount++;
     lastResultStep = step.getStep();
+  }
+
+  /** As {@link #onReplayedStep}, for a request of which the log has only the {@code tag}. */
+  void onReplayedRejection(int stepEpoch, long step, long tag, int resultCode)
+      throws ProtocolException {
+    enterEpoch(stepEpoch, step);
+    if (step <= lastResultStep) {
+      return;
+    }
+    for (long sequence = requests.answeredEnd; sequence < requests.nextSequence; sequence++) {
+      if (tag
+          == RejectionTag.computeNetworkTag(
+              RejectionTag.getLane(tag),
+              requests.getWord(sequence, 0),
+              requests.getWord(sequence, 1),
+              requests.getWord(sequence, 2))) {
+        deliverBusyResponses(sequence);
+        onResponse(resultCode, step, 0);
+        return;
+      }
+    }
   }
 
   void onReplayedEvent(long header, long step, long orderId, long priceQuantity, long nowNanos)

@@ -1,5 +1,6 @@
 package dev.novara.client.remote;
 
+import dev.novara.client.remote.codec.ReplayedRejectionDecoder;
 import dev.novara.client.ConnectionState;
 import dev.novara.client.remote.GatewayConnection.LogoutException;
 import dev.novara.client.remote.codec.BindEncoder;
@@ -375,6 +376,12 @@ public final class RemoteSession {
         reader.decode(new ReplayedStepDecoder());
         replayedStep.wrap(reader.getBuffer(), reader.getBodyOffset());
         dispatcher.onReplayedStep(replayedStep);
+      }
+      case ReplayedRejectionDecoder.TEMPLATE_ID -> {
+        checkBound(false);
+        ReplayedRejectionDecoder rejection = reader.decode(new ReplayedRejectionDecoder());
+        dispatcher.onReplayedRejection(
+            rejection.epoch(), rejection.step(), rejection.tag(), rejection.resultCode());
       }
       case EventGapDecoder.TEMPLATE_ID -> {
         EventGapDecoder gap = reader.decode(new EventGapDecoder());

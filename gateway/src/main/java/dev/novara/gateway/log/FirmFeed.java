@@ -1,5 +1,6 @@
 package dev.novara.gateway.log;
 
+import dev.novara.protocol.RejectionTag;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EpochHistory;
@@ -42,7 +43,7 @@ final class FirmFeed implements FeedListener, AutoCloseable {
     completeStep = firstStep - 1;
     lastStep = completeStep;
     // Each client checks the history against its own.
-    client.subscribe(firstStep, FeedFilter.OWN_LANE, FeedClient.ANY_INCARNATION);
+    client.subscribe(firstStep, FeedFilter.OWN_LANE_AND_REJECTIONS, FeedClient.ANY_INCARNATION);
   }
 
   /** Returns whether every replica has failed since one last served this feed. */
@@ -55,6 +56,8 @@ final class FirmFeed implements FeedListener, AutoCloseable {
     lastStep = step.getStep();
     if (Replay.isRequest(step)) {
       addRecord(step.getFirm(), step);
+    } else if (RejectionTag.getFirm(step.getRejectionTag()) >= 0) {
+      addRecord(RejectionTag.getFirm(step.getRejectionTag()), step);
     }
   }
 

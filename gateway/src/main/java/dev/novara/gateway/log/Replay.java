@@ -1,5 +1,6 @@
 package dev.novara.gateway.log;
 
+import dev.novara.client.remote.codec.ReplayedRejectionEncoder;
 import dev.novara.client.RequestType;
 import dev.novara.client.remote.MessageWriter;
 import dev.novara.client.remote.codec.EventEncoder;
@@ -65,6 +66,7 @@ public final class Replay {
   private final EventBatch singleEvent = new EventBatch(1);
   private final EventEncoder eventEncoder = new EventEncoder();
   private final ReplayedStepEncoder stepEncoder = new ReplayedStepEncoder();
+  private final ReplayedRejectionEncoder rejectionEncoder = new ReplayedRejectionEncoder();
   private final EventWords.Consumer ownEventWriter = this::appendOwnEvent;
   private MessageWriter messages = new MessageWriter();
   private long reportedStep;
@@ -155,6 +157,13 @@ public final class Replay {
     nextStep = step;
     nextRecordIndex = record.getRecordIndex() + 1;
     switch (record) {
+      case FeedStep rejection when !isRequest(rejection) ->
+          messages
+              .append(rejectionEncoder)
+              .step(step)
+              .tag(rejection.getRejectionTag())
+              .epoch(rejection.getEpoch())
+              .resultCode((short) rejection.getResultCode());
       case FeedStep _ -> {
         messages.append(stepEncoder);
         for (int word = 0; word < FeedRecord.WORD_COUNT; word++) {

@@ -1,5 +1,6 @@
 package dev.novara.gateway.binary;
 
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
@@ -47,6 +48,16 @@ final class ModelLog {
       long eventId = records.size();
       addRecord(firms | (long) EventBatch.TRADE << 32, eventId, eventId, priceQuantity, index);
     }
+    return lastStep;
+  }
+
+  /** Appends the step of a limit order of the firm that has exceeded its rate. */
+  long appendRejection(long orderId) {
+    long request = StepBatch.packHeader(FIRM, OrderType.LIMIT, 0);
+    long header = StepBatch.packHeader(0, OrderType.MALFORMED, 0);
+    long tag = RejectionTag.computeNetworkTag(0, request, orderId, 0);
+    lastStep++;
+    addRecord(FeedRecord.packStepHeader(header, ResultCode.RATE_LIMIT), tag, 0, 0, 0);
     return lastStep;
   }
 

@@ -47,6 +47,24 @@ final class ReplayFaultTest {
   }
 
   @Test
+  void rejectionWhoseResponseIsLostIsNotBusy() {
+    subject.runUntilSettled();
+    subject.pauseTicks[1] = Integer.MAX_VALUE;
+    for (int count = 0; count < 3; count++) {
+      assertThat(subject.trySendOrder()).isTrue();
+    }
+    log.appendRejection(99);
+    log.finalStep = log.appendRejection(2);
+    var expected = new CallbackChecker.Entry(1, log.finalStep, 2);
+
+    subject.restartGateway(1);
+    subject.runUntilSettled();
+
+    assertThat(subject.checker.finalRequests).containsExactly(expected);
+    assertThat(subject.checker.busyIds).containsExactly(1L, 3L);
+  }
+
+  @Test
   void clientLeavesAGatewayThatLosesTheReplicasDuringAReplay() {
     appendFinalOrders(1);
     gateway.networkWrapper =

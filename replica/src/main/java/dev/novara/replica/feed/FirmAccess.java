@@ -1,5 +1,6 @@
 package dev.novara.replica.feed;
 
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -75,6 +76,12 @@ final class FirmAccess {
   boolean ownsFirm(int firm) {
     return client.coversFirm(firm, venue)
         && (laneMask == -1 || (laneMask >>> venue.getLane(firm) & 1) != 0);
+  }
+
+  /** A lane's key gets the rejections of its lane, and a gateway's those that name a firm. */
+  boolean ownsRejection(long tag) {
+    int firm = RejectionTag.getFirm(tag);
+    return isLane(RejectionTag.getLane(tag)) || (isGateway() && firm >= 0 && ownsFirm(firm));
   }
 
   /** A MALFORMED step and some control steps belong to no firm, although their firm field is 0. */

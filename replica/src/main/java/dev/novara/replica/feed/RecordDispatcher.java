@@ -177,7 +177,8 @@ final class RecordDispatcher implements AutoCloseable {
       topic = CONTROL_TOPIC;
     } else if (StepBatch.unpackType(header) == OrderType.MALFORMED) {
       long tag = ring.getWord(position, FeedRecord.ORDER_ID_WORD);
-      topic = getRejectionTopic(RejectionTag.getLane(tag));
+      int firm = RejectionTag.getFirm(tag);
+      topic = firm < 0 ? getRejectionTopic(RejectionTag.getLane(tag)) : getFirmTopic(firm);
     }
     addPosition(topic, position);
   }

@@ -84,9 +84,7 @@ final class RecordRedactor {
     int price = (int) ring.getWord(position, PRICE_QUANTITY_WORD);
     boolean isRejection = StepBatch.unpackType(header) == OrderType.MALFORMED;
     boolean showsTag =
-        isRejection
-            && includesRejections
-            && access.isLane(RejectionTag.getLane(ring.getWord(position, ORDER_ID_WORD)));
+        isRejection && includesRejections && access.ownsRejection(ring.getWord(position, ORDER_ID_WORD));
     boolean isShownInFull =
         showsTag
             || access.ownsStep(header, price)

@@ -336,6 +336,19 @@ final class FeedReaderTest extends FeedFixture {
     assertThat(readTags(OPERATOR, ALL)).containsExactly(0L);
   }
 
+  @Test
+  void showsARejectionOfANetworkLaneToAGatewayButNotToItsFirm() {
+    long tag = RejectionTag.computeNetworkTag(1, 1, 7, 0);
+    for (long loggedTag : new long[] {tag, RejectionTag.computeTag(1, 1, 7, 0)}) {
+      log.addStep(0, OrderType.MALFORMED, 0, loggedTag, 0, ResultCode.RATE_LIMIT, 0);
+    }
+    log.sealBlock();
+    applyLog();
+    assertThat(readTags(Principal.ofGateway(0), OWN_LANE_AND_REJECTIONS)).containsExactly(tag);
+    assertThat(readTags(Principal.ofGateway(0), OWN_LANE)).isEmpty();
+    assertThat(readTags(Principal.ofFirm(1), OWN_LANE_AND_REJECTIONS)).isEmpty();
+  }
+
   private List<Long> readTags(Principal self, FeedFilter filter) {
     List<Long> tags = new ArrayList<>();
     FeedClient client =

@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.protocol.RejectionTag;
 import static org.agrona.UnsafeApi.getInt;
 import static org.agrona.UnsafeApi.putInt;
 
@@ -57,6 +58,8 @@ final class FirmGate {
   /** The firms that can have permits. */
   private final BitSet grantedFirms = new BitSet(Limits.MAX_FIRMS);
 
+  private long networkLaneMask;
+
   FirmGate(VenueControls controls, RoundMemory tables, int boundNanos) {
     this.controls = controls;
     this.tables = tables;
@@ -72,6 +75,17 @@ final class FirmGate {
 
   RegistrationGate getRegistrationGate() {
     return registrationGate;
+  }
+
+  void setNetworkLanes(long laneMask) {
+    networkLaneMask = laneMask;
+  }
+
+  /** The tag of a local lane has no firm, because clients of release 0.6.0 compare all its bits. */
+  long computeRejectionTag(int lane, long header, long clientOrderId, long targetOrderId) {
+    return (networkLaneMask >>> lane & 1) == 0
+        ? RejectionTag.computeTag(lane, header, clientOrderId, targetOrderId)
+        : RejectionTag.computeNetworkTag(lane, header, clientOrderId, targetOrderId);
   }
 
   PenaltyView getPenalties() {

@@ -19,7 +19,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.novara.book.StepRecords;
 import dev.novara.protocol.OrderType;
-import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
@@ -270,7 +269,7 @@ final class RoundBuffer {
     if (code > 0) {
       long malformedHeader = StepBatch.packHeader(0, OrderType.MALFORMED, 0) | timeBits;
       long targetId = UnsafeApi.getLong(record + TARGET_ORDER_ID_OFFSET);
-      long tag = RejectionTag.computeTag(RequestWord.getLane(request), header, orderId, targetId);
+      long tag = firmGate.computeRejectionTag(RequestWord.getLane(request), header, orderId, targetId);
       StepRecords.setInput(record, malformedHeader, tag, 0, StepBatch.packPriceQuantity(0, code));
     }
     if (code != FirmGate.PERMITTED) {

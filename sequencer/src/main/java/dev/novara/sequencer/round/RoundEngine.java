@@ -174,6 +174,11 @@ public final class RoundEngine implements Agent {
     return firmGate.getRegistrationGate();
   }
 
+  /** Names the lanes whose rejections are logged with their firm. Call it before the first round. */
+  public void setNetworkLanes(long laneMask) {
+    firmGate.setNetworkLanes(laneMask);
+  }
+
   public PenaltyView getPenalties() {
     return firmGate.getPenalties();
   }
