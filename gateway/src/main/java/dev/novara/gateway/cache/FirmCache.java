@@ -21,12 +21,22 @@ import org.jspecify.annotations.Nullable;
  * One firm's state after its last final commit, and the queue of steps that it has not reported.
  */
 public final class FirmCache implements Store.FinalState {
+  /** With this many steps in the queue, another program's request starts their omission. */
+  public static final int MAX_STEP_COUNT_WITH_FOREIGN_ORDERS = 10_000;
+
+  /** The counter of the {@link #getForeignOrderStep} at which the stored orders were complete. */
+  public static final String FOREIGN_ORDER_STEP_NAME = "foreign_order_step";
+
   private static final System.Logger LOGGER = System.getLogger(FirmCache.class.getName());
 
   /** Its table is deleted first, so an interrupted deletion leaves a firm without state. */
   private static final Key SUMMARY_KEY = new Key(Byte.MIN_VALUE, 0L);
 
   private static final Key FAILURE_KEY = new Key(-3, 0L);
+
+  /** Release 0.6.0 ignores this key, but would refuse another field of the summary. */
+  private static final Key LAST_UNFILTERED_STEP_KEY = new Key(-4, 0L);
+
   private static final int RECORD_TABLE = -2;
   private static final int STEP_TABLE = -1;
 
@@ -54,7 +64,7 @@ public final class FirmCache implements Store.FinalState {
     /** Whether a record has followed the last bind, which is then that of a FIX session. */
     boolean isBoundForFix;
 
-    /** Whether another program has sent a request since the last commit. */
+    /** Whether another program has sent a request at a full queue since the last commit. */
     boolean hasOtherSender;
   }
 
@@ -68,6 +78,9 @@ public final class FirmCache implements Store.FinalState {
 
   private long otherBindStep;
 
+  /** No omission of other programs' orders precedes a queued step up to this one. */
+  private long lastUnfilteredStep;
+
   /** When this process applied the last commit that accepted a Logon, or null. */
   private @Nullable Long logonNanos;
 
@@ -78,6 +91,8 @@ public final class FirmCache implements Store.FinalState {
         Objects.requireNonNullElseGet(
             buffer.findValue(firm, SUMMARY_KEY, Summary.class), Summary::new);
     failure = buffer.findValue(firm, FAILURE_KEY, String.class);
+    lastUnfilteredStep =
+        Objects.requireNonNullElse(buffer.findValue(firm, LAST_UNFILTERED_STEP_KEY, Long.class), 0L);
   }
 
   /** Returns why the firm's state ends before one of its records, or null. */
@@ -118,6 +133,12 @@ public final class FirmCache implements Store.FinalState {
   /** Returns the last step up to which the queue has omitted other programs' orders. */
   public long getForeignOrderStep() {
     return summary.foreignOrderStep;
+  }
+
+  /** Returns whether the state of other programs' orders is known before the queued {@code step}. */
+  public boolean areForeignOrdersKnown(long step) {
+    return step <= lastUnfilteredStep
+        || (!isOmittingForeignOrders() && step > summary.foreignOrderStep);
   }
 
   /** Returns whether it has applied a commit that accepted a Logon after {@code nanos}. */
@@ -194,8 +215,10 @@ public final class FirmCache implements Store.FinalState {
     step.isFixRequest = result != null && summary.isBoundForFix;
     if (result != null && step.isFixRequest) {
       summary.lastRequestId = Math.max(summary.lastRequestId, result.id());
-    } else if (result != null) {
-      summary.hasOtherSender = true;
+    } else if (result != null
+        && !summary.hasOtherSender
+        && summary.endStepIndex - summary.firstStepIndex >= MAX_STEP_COUNT_WITH_FOREIGN_ORDERS) {
+      startOmission(step.step);
     }
     if (summary.hasOtherSender) {
       // A binary client can cause millions of steps a second, which are reported to that client.
@@ -208,6 +231,19 @@ public final class FirmCache implements Store.FinalState {
       buffer.putValue(firm, new Key(STEP_TABLE, summary.endStepIndex++), step);
     }
     buffer.putValue(firm, SUMMARY_KEY, summary);
+  }
+
+  private void startOmission(long step) {
+    LOGGER.log(
+        Level.WARNING,
+        "firm %d gets no FIX reports of other programs' orders from step %d to its next Logon"
+            .formatted(firm, step));
+    summary.hasOtherSender = true;
+    Long queriedStep = new Store(this).findValue(Table.COUNTER, FOREIGN_ORDER_STEP_NAME, Long.class);
+    if (queriedStep != null && queriedStep >= summary.foreignOrderStep) {
+      lastUnfilteredStep = step - 1;
+      buffer.putValue(firm, LAST_UNFILTERED_STEP_KEY, lastUnfilteredStep);
+    }
   }
 
   private void trackBinding(FinalStep step) {
@@ -244,6 +280,7 @@ public final class FirmCache implements Store.FinalState {
     summary.commitCount = 0;
     summary.firstStepIndex = summary.endStepIndex;
     firstQueuedStep = 0;
+    lastUnfilteredStep = 0;
   }
 
   private void applyCommit(long step, Commit commit) {

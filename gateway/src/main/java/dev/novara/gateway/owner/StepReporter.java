@@ -108,7 +108,7 @@ final class StepReporter {
       }
     }
     boolean reportsForeignOrders =
-        isImported || (!cache.isOmittingForeignOrders() && step.step > cache.getForeignOrderStep());
+        isImported || cache.areForeignOrdersKnown(step.step);
     if (reportsForeignOrders && step.step != pricedStep) {
       if (firm.mayHaveForeignOrder(step) && !tickSizes.tryComplete()) {
         return false;

@@ -1,5 +1,6 @@
 package dev.novara.gateway.owner;
 
+import dev.novara.gateway.cache.FirmCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.gateway.model.FixSimulation;
@@ -297,42 +298,71 @@ final class TakeoverTest {
   }
 
   @Test
-  void theOrdersOfABinaryClientAreQueuedForNoSessionAndKeepTheirQuantity() {
-    enterFirstOrder();
-    firm.disconnect();
-    simulation.runFor(1000);
+  void theOrdersOfABinaryClientAreNotQueuedBeyondTheLimitAndKeepTheirQuantity() {
+    fillQueueWithABinaryClientsSteps();
     int entryCount = simulation.gateways[0].tables.get(1).getEntryCount();
-    venue.bindOtherProgram(firm.number, 0);
     for (int index = 0; index < 100; index++) {
       venue.enterOrder(firm.number, venue.getTimeMicros(), OrderFlags.SELL, 100, 10);
     }
     buyQuantity(10 + 95 * 10 + 4);
     simulation.runFor(1000);
-    assertThat(simulation.gateways[0].tables.get(1).getEntryCount()).isEqualTo(entryCount + 2);
+    assertThat(simulation.gateways[0].tables.get(1).getEntryCount()).isEqualTo(entryCount);
 
+    simulation.restartGateway(0);
     simulation.logOn(firm, 0, "");
-    simulation.expectReports(firm, "150=F 11=a 39=2");
+    simulation.expectReports(firm, "150=F 11=a 39=2", "150=F 11= 32=1 39=2");
     buyQuantity(5);
     simulation.expectReports(firm, "150=F 11= 39=1 151=1");
   }
 
   @Test
   @ExpectedToFail(
-      value = "the steps of another program's orders are queued for no session",
+      value = "an unlimited queue would grow by millions of steps a second",
       failure = "the reports after the Logon")
-  void theNextLogonReportsTheFillsOfAnotherProgramsOrders() {
+  void theNextLogonReportsTheFillsOfAnotherProgramsOrdersBeyondTheLimit() {
+    fillQueueWithABinaryClientsSteps();
+    buyQuantity(10);
+
+    simulation.logOn(firm, 0, "");
+    simulation.runFor(1000);
+
+    assertThat(firm.reports).hasSizeGreaterThan(1);
+    assertThat(firm.reports).as("the reports after the Logon").hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theNextLogonReportsTheFillsOfAnotherProgramsOrders(int gatewayIndex) {
     enterFirstOrder();
     firm.disconnect();
     simulation.runFor(1000);
     venue.bindOtherProgram(firm.number, 0);
     venue.enterOrder(firm.number, venue.getTimeMicros(), OrderFlags.SELL, 100, 10);
-    buyQuantity(20);
+    buyQuantity(13);
+    buyQuantity(2);
+    simulation.restartGateway(0);
 
-    simulation.logOn(firm, 0, "");
+    simulation.logOn(firm, gatewayIndex, "");
+
+    simulation.expectReports(
+        firm, "150=F 11=a 39=2", "150=F 11= 54=2 32=3 39=1 151=7", "150=F 11= 14=5 151=5");
+    buyQuantity(5);
+    simulation.expectReports(firm, "150=F 11= 14=10 39=2");
+  }
+
+  /** The order "a" and one of the binary client are filled, and another of 10 rests. */
+  private void fillQueueWithABinaryClientsSteps() {
+    enterFirstOrder();
+    firm.disconnect();
     simulation.runFor(1000);
-
-    assertThat(firm.reports).isNotEmpty();
-    assertThat(firm.reports).as("the reports after the Logon").hasSizeGreaterThan(1);
+    venue.bindOtherProgram(firm.number, 0);
+    venue.enterOrder(firm.number, venue.getTimeMicros(), OrderFlags.SELL, 100, 1);
+    buyQuantity(11);
+    venue.enterOrder(firm.number, venue.getTimeMicros(), OrderFlags.SELL, 100, 10);
+    for (int index = 0; index < FirmCache.MAX_STEP_COUNT_WITH_FOREIGN_ORDERS; index++) {
+      venue.enterOrder(firm.number, 0, OrderFlags.SELL, 100, 1);
+    }
+    simulation.runFor(1000);
   }
 
   @Test
@@ -351,7 +381,7 @@ final class TakeoverTest {
   }
 
   @Test
-  void aBinaryClientsOrdersAfterAResetOfIdsAreQueuedForNoSession() {
+  void aBinaryClientsOrdersAfterAResetOfIdsAreReportedAtTheNextLogon() {
     enterFirstOrder();
     firm.disconnect();
     simulation.runFor(10);
@@ -360,7 +390,7 @@ final class TakeoverTest {
     venue.enterOrder(firm.number, 0, OrderFlags.SELL, 100, 10);
     buyQuantity(2);
     simulation.logOn(firm, 1, "");
-    simulation.expectReports(firm, "150=4 11=a 58=canceled_by_operator");
+    simulation.expectReports(firm, "150=4 11=a 58=canceled_by_operator", "150=F 11= 151=8");
     buyQuantity(3);
     simulation.expectReports(firm, "150=F 11= 151=5");
   }
