@@ -19,6 +19,10 @@
 - **Rejected without a run:** A mass cancel from the client library. It has no client order id of its own, and would remove the orders of a later session on another host, against rule 4.
 - **Second fix:** The sequencer writes its decision into the lane's session record, with its final step. A successor on that host repeats the cancel if the registration is not later than that step. Meanwhile the host does not report the firm's polls,
   so a leader on another host finds the silence too. A poll on another host removes the decision. The simulator's check now also allows a decision that repeats a valid one of the same host, for the same registration.
-- **Still open:** A network lane is in private memory, so a gateway's client that resumes keeps its orders (`NetworkRegistrationTest`, expected to fail). The gateways could carry the decision, but a paused one could deliver it long after
+- **Third fix:** A network lane is in private memory, so the sequencer sends its decision to every gateway, and they report it to each later leader. A paused gateway can deliver it long after the firm has continued. So it applies to no later registration,
+  and not after a reservation of a later epoch, which is the only trace of a FIX session that has kept its registration. A sequencer without a quorum now also counts a network firm's silence if it reaches every gateway, because no report can then be missing.
+- **Cost of the third fix:** Three messages of 24 bytes for each cancel and gateway. A bind after a failover waits for such a cancel. Nothing changes in the round.
+- **Rejected:** A report of its own silence by the client. It would miss a partition of the client and other libraries, and would cancel while a second program of the firm polls.
   the firm has continued, and a FIX session keeps its registration step across a failover. The record also has room for only 512 firms of a lane.
 - **Test:** `DisconnectScenarioTest.cancelThatIsDueDuringADiskStallFollowsItAlthoughTheClientHasResumed` and `cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed`, seen to fail before the fixes.
+  `NetworkRegistrationTest` has the cases of the gateways; the first was an expected failure.

@@ -2,8 +2,8 @@ package dev.novara.protocol;
 
 /**
  * What an {@link OrderType#MALFORMED} step stores as its client order id, so that its lane can
- * recognize the request: the lane plus 1 in bits 0-7, and a hash in bits 8-39. On a network lane, bits
- * 40-56 have the firm plus 1. It is 0 in a step of a release before 0.5.0.
+ * recognize the request: the lane plus 1 in bits 0-7, and a hash in bits 8-39. On a network lane,
+ * bits 40-56 have the firm plus 1. It is 0 in a step of a release before 0.5.0.
  */
 public final class RejectionTag {
   private static final int LANE_BITS = Byte.SIZE;

@@ -1,6 +1,5 @@
 package dev.novara.client.remote;
 
-import dev.novara.protocol.RejectionTag;
 import static dev.novara.client.recovery.OpenQueue.HEADER_OFFSET;
 import static dev.novara.client.recovery.OpenQueue.STEP_OFFSET;
 import static dev.novara.client.recovery.OpenQueue.TIME_OFFSET;
@@ -14,6 +13,7 @@ import dev.novara.client.ResumePoint;
 import dev.novara.client.recovery.RequestRecovery;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.EventWords;
 import java.net.ProtocolException;

@@ -1,6 +1,5 @@
 package dev.novara.client.remote;
 
-import dev.novara.client.remote.codec.ReplayedRejectionDecoder;
 import dev.novara.client.ConnectionState;
 import dev.novara.client.remote.GatewayConnection.LogoutException;
 import dev.novara.client.remote.codec.BindEncoder;
@@ -10,6 +9,7 @@ import dev.novara.client.remote.codec.EventDecoder;
 import dev.novara.client.remote.codec.EventGapDecoder;
 import dev.novara.client.remote.codec.FinalityDecoder;
 import dev.novara.client.remote.codec.LogoutDecoder;
+import dev.novara.client.remote.codec.ReplayedRejectionDecoder;
 import dev.novara.client.remote.codec.ReplayedStepDecoder;
 import dev.novara.client.remote.codec.RequestEncoder;
 import dev.novara.client.remote.codec.ResponseDecoder;

@@ -92,7 +92,8 @@ public final class FirmCache implements Store.FinalState {
             buffer.findValue(firm, SUMMARY_KEY, Summary.class), Summary::new);
     failure = buffer.findValue(firm, FAILURE_KEY, String.class);
     lastUnfilteredStep =
-        Objects.requireNonNullElse(buffer.findValue(firm, LAST_UNFILTERED_STEP_KEY, Long.class), 0L);
+        Objects.requireNonNullElse(
+            buffer.findValue(firm, LAST_UNFILTERED_STEP_KEY, Long.class), 0L);
   }
 
   /** Returns why the firm's state ends before one of its records, or null. */
@@ -135,7 +136,9 @@ public final class FirmCache implements Store.FinalState {
     return summary.foreignOrderStep;
   }
 
-  /** Returns whether the state of other programs' orders is known before the queued {@code step}. */
+  /**
+   * Returns whether the state of other programs' orders is known before the queued {@code step}.
+   */
   public boolean areForeignOrdersKnown(long step) {
     return step <= lastUnfilteredStep
         || (!isOmittingForeignOrders() && step > summary.foreignOrderStep);
@@ -239,7 +242,8 @@ public final class FirmCache implements Store.FinalState {
         "firm %d gets no FIX reports of other programs' orders from step %d to its next Logon"
             .formatted(firm, step));
     summary.hasOtherSender = true;
-    Long queriedStep = new Store(this).findValue(Table.COUNTER, FOREIGN_ORDER_STEP_NAME, Long.class);
+    Long queriedStep =
+        new Store(this).findValue(Table.COUNTER, FOREIGN_ORDER_STEP_NAME, Long.class);
     if (queriedStep != null && queriedStep >= summary.foreignOrderStep) {
       lastUnfilteredStep = step - 1;
       buffer.putValue(firm, LAST_UNFILTERED_STEP_KEY, lastUnfilteredStep);

@@ -1,11 +1,11 @@
 package dev.novara.gateway.log;
 
-import dev.novara.protocol.RejectionTag;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedRecord;

@@ -1,11 +1,11 @@
 package dev.novara.gateway.log;
 
-import dev.novara.client.remote.codec.ReplayedRejectionEncoder;
 import dev.novara.client.RequestType;
 import dev.novara.client.remote.MessageWriter;
 import dev.novara.client.remote.codec.EventEncoder;
 import dev.novara.client.remote.codec.EventGapEncoder;
 import dev.novara.client.remote.codec.FinalityEncoder;
+import dev.novara.client.remote.codec.ReplayedRejectionEncoder;
 import dev.novara.client.remote.codec.ReplayedStepEncoder;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;

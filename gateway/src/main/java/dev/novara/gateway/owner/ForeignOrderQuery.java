@@ -41,7 +41,8 @@ final class ForeignOrderQuery {
     this.log = log;
     this.clock = clock;
     // An imported store has recorded whether it lacks ClOrdIDs.
-    completeStep = store.loadCounter(FirmCache.FOREIGN_ORDER_STEP_NAME, cache.getCommitCount() == 0 ? -1 : 0);
+    completeStep =
+        store.loadCounter(FirmCache.FOREIGN_ORDER_STEP_NAME, cache.getCommitCount() == 0 ? -1 : 0);
     retryNanos = clock.nanoTime();
   }
 

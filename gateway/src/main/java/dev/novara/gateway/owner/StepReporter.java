@@ -107,8 +107,7 @@ final class StepReporter {
         sender.handleStep(step.request, step.result.code());
       }
     }
-    boolean reportsForeignOrders =
-        isImported || cache.areForeignOrdersKnown(step.step);
+    boolean reportsForeignOrders = isImported || cache.areForeignOrdersKnown(step.step);
     if (reportsForeignOrders && step.step != pricedStep) {
       if (firm.mayHaveForeignOrder(step) && !tickSizes.tryComplete()) {
         return false;

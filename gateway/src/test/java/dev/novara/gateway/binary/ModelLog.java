@@ -1,9 +1,9 @@
 package dev.novara.gateway.binary;
 
-import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedFilter;

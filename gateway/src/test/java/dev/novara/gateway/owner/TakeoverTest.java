@@ -1,8 +1,8 @@
 package dev.novara.gateway.owner;
 
-import dev.novara.gateway.cache.FirmCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.gateway.cache.FirmCache;
 import dev.novara.gateway.model.FixSimulation;
 import dev.novara.gateway.model.MemoryTable;
 import dev.novara.gateway.model.ModelGateway;

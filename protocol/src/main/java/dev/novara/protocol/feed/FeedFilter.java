@@ -10,7 +10,10 @@ public enum FeedFilter {
   OWN_LANE,
   /** Those of {@link #OWN_LANE}, and the control steps that concern all firms, such as a close. */
   OWN_LANE_AND_VENUE,
-  /** Those of {@link #OWN_LANE}, and the malformed and rate-limited requests of a lane's or a gateway's key. */
+  /**
+   * Those of {@link #OWN_LANE}, and the malformed and rate-limited requests of a lane's or a
+   * gateway's key.
+   */
   OWN_LANE_AND_REJECTIONS,
   /**
    * Those of {@link #OWN_LANE_AND_VENUE}, and the firms' gateway records. Only for a gateway or the

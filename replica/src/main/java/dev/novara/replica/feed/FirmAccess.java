@@ -1,8 +1,8 @@
 package dev.novara.replica.feed;
 
-import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.FeedRequest;

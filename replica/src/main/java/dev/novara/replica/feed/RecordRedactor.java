@@ -11,7 +11,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
-import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedFilter;
@@ -84,7 +83,9 @@ final class RecordRedactor {
     int price = (int) ring.getWord(position, PRICE_QUANTITY_WORD);
     boolean isRejection = StepBatch.unpackType(header) == OrderType.MALFORMED;
     boolean showsTag =
-        isRejection && includesRejections && access.ownsRejection(ring.getWord(position, ORDER_ID_WORD));
+        isRejection
+            && includesRejections
+            && access.ownsRejection(ring.getWord(position, ORDER_ID_WORD));
     boolean isShownInFull =
         showsTag
             || access.ownsStep(header, price)

@@ -1,6 +1,5 @@
 package dev.novara.sequencer.round;
 
-import dev.novara.protocol.RejectionTag;
 import static org.agrona.UnsafeApi.getInt;
 import static org.agrona.UnsafeApi.putInt;
 
@@ -8,6 +7,7 @@ import dev.novara.book.VenueControls;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;

@@ -269,7 +269,8 @@ final class RoundBuffer {
     if (code > 0) {
       long malformedHeader = StepBatch.packHeader(0, OrderType.MALFORMED, 0) | timeBits;
       long targetId = UnsafeApi.getLong(record + TARGET_ORDER_ID_OFFSET);
-      long tag = firmGate.computeRejectionTag(RequestWord.getLane(request), header, orderId, targetId);
+      long tag =
+          firmGate.computeRejectionTag(RequestWord.getLane(request), header, orderId, targetId);
       StepRecords.setInput(record, malformedHeader, tag, 0, StepBatch.packPriceQuantity(0, code));
     }
     if (code != FirmGate.PERMITTED) {

@@ -174,7 +174,9 @@ public final class RoundEngine implements Agent {
     return firmGate.getRegistrationGate();
   }
 
-  /** Names the lanes whose rejections are logged with their firm. Call it before the first round. */
+  /**
+   * Names the lanes whose rejections are logged with their firm. Call it before the first round.
+   */
   public void setNetworkLanes(long laneMask) {
     firmGate.setNetworkLanes(laneMask);
   }
