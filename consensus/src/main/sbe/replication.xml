@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a replica's replication port. docs/protocol/replication.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.consensus.codec"
-                   id="1" version="9" byteOrder="littleEndian">
+                   id="1" version="10" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -48,6 +48,8 @@
       <validValue name="REQUESTS">3</validValue>
     </enum>
     <type name="restoreId" primitiveType="int64" presence="optional" nullValue="0"/>
+    <type name="formerEpoch" primitiveType="int32" presence="optional" nullValue="2147483647"/>
+    <type name="formerBlockIndex" primitiveType="int64" presence="optional" nullValue="9223372036854775807"/>
   </types>
 
   <!-- In both directions -->
@@ -83,6 +85,8 @@
     <field name="clockNanos" id="22" type="int64"/>
     <field name="snapshotStep" id="23" type="int64"/>
     <field name="restoreId" id="24" type="restoreId" sinceVersion="9"/>
+    <field name="formerEpoch" id="25" type="formerEpoch" sinceVersion="10"/>
+    <field name="formerBlockIndex" id="26" type="formerBlockIndex" sinceVersion="10"/>
   </sbe:message>
   <sbe:message name="ReplicaIds" id="40">
     <field name="ids" id="1" type="replicaIds"/>

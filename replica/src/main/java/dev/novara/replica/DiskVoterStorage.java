@@ -1,6 +1,7 @@
 package dev.novara.replica;
 
 import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.consensus.log.LogTail;
 import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.consensus.voter.VoterStorage;
@@ -33,6 +34,7 @@ final class DiskVoterStorage implements VoterStorage {
   private int storedPromise;
   private long storedRestoreId;
   private boolean isMarkedEmpty;
+  private LogEnd formerEnd = LogEnd.UNKNOWN;
   private boolean isBusy;
   private boolean isRewritingLog;
   private long maxCopiedSteps = Long.MAX_VALUE;
@@ -80,6 +82,7 @@ final class DiskVoterStorage implements VoterStorage {
     storedPromise = directory.getMetadata().getPromisedEpoch();
     storedRestoreId = directory.getMetadata().getRestoreId();
     isMarkedEmpty = directory.getMetadata().isEmpty();
+    formerEnd = directory.getMetadata().getFormerEnd();
   }
 
   private void loadTail() {
@@ -178,6 +181,11 @@ final class DiskVoterStorage implements VoterStorage {
   @Override
   public boolean isMarkedEmpty() {
     return isMarkedEmpty;
+  }
+
+  @Override
+  public LogEnd getFormerEnd() {
+    return formerEnd;
   }
 
   @Override

@@ -346,6 +346,35 @@ class ReplicaScenarioTest {
   }
 
   @Test
+  void twoReplicasWithDamageInBlocksThatAreNotFinalElectAfterAPowerLoss() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      Cluster cluster = scenario.cluster;
+      // The votes are lost, so all five replicas flush blocks that do not become final.
+      for (ReplicaService replica : cluster.replicas) {
+        cluster.network.setBlocked(replica.getHost(), scenario.getActive().getHost(), true);
+      }
+      scenario.runMillis(30);
+      long blockIndex = scenario.getReplica(0).getLog().getFlushedBlockIndex();
+      assertThat(scenario.getReplica(0).getLog().getFinalBlockIndex()).isLessThan(blockIndex);
+      cluster.hosts.forEach(cluster::cutPower);
+      scenario.getReplicas(0, 1).forEach(replica -> flipBitInBlock(replica, blockIndex));
+      cluster.hosts.forEach(cluster.network::resetConnections);
+      cluster.network.healLinks();
+      cluster.hosts.forEach(cluster::restorePower);
+
+      cluster.waitUntil(
+          "both replicas are empty",
+          () ->
+              scenario.getReplicas(0, 1).stream()
+                  .allMatch(each -> each.hasState(ReplicaState.EMPTY)));
+      scenario.waitUntilAllSynced();
+
+      scenario.checkPromises();
+      assertThat(scenario.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isZero();
+    }
+  }
+
+  @Test
   void repairCutsNoLogBeforeTheOnlyIntactCopyOfABlock() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       scenario.runMillis(80);

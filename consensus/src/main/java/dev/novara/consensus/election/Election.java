@@ -5,12 +5,12 @@ import dev.novara.consensus.codec.ConfirmResponseDecoder;
 import dev.novara.consensus.codec.ElectionResponseDecoder;
 import dev.novara.consensus.codec.Flag;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.consensus.messages.LogSummary;
 import dev.novara.consensus.messages.MessageReader;
 import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.consensus.session.ReplicaSession;
 import dev.novara.consensus.voter.FencingTokens;
-import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.net.Network.Connection;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +42,7 @@ public final class Election {
     ReplicaState state;
     boolean isVerified;
     FencingTokens tokens;
+    LogEnd formerEnd;
     long bootId;
 
     /**
@@ -53,7 +54,8 @@ public final class Election {
     /** Whether a grant arrived, even one that is too late to count. */
     boolean hasGranted;
 
-    LogSummary log = new LogSummary(EpochHistory.EMPTY, 0, 0);
+    /** Until the grant, it is that of the last status. */
+    LogSummary log;
 
     Ballot(ReplicaSession session, int epoch) {
       this.session = session;
@@ -62,6 +64,9 @@ public final class Election {
       state = session.getState();
       isVerified = session.isVerified();
       tokens = session.getFencingTokens();
+      formerEnd = session.getFormerEnd();
+      log =
+          new LogSummary(session.getHistory(), session.getLastBlockIndex(), session.getLastStep());
       bootId = isObsolete ? session.getBootId() : 0;
       expectedPromise = isObsolete ? session.getPromisedEpoch() : epoch;
     }
@@ -162,6 +167,7 @@ public final class Election {
     ballot.state = MessageReader.toReplicaState(response.stateRaw());
     ballot.isVerified = response.verifiedRaw() == Flag.TRUE.value();
     ballot.tokens = session.getFencingTokens();
+    ballot.formerEnd = ballot.state == ReplicaState.EMPTY ? session.getFormerEnd() : LogEnd.UNKNOWN;
     ballot.bootId = response.bootId();
     ballot.log =
         new LogSummary(session.getHistory(), response.lastBlockIndex(), response.lastStep());
@@ -256,6 +262,10 @@ public final class Election {
     for (Ballot ballot : ballots) {
       if (ballot.hasReached(minStage)) {
         quorum.add(ballot.state, ballot.isVerified, ballot.tokens);
+        if (!ballot.isObsolete) {
+          quorum.addLog(
+              ballot.log.history().getLastEpoch(), ballot.log.lastBlockIndex(), ballot.formerEnd);
+        }
       }
     }
     return quorum;

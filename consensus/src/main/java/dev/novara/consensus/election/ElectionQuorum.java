@@ -1,6 +1,7 @@
 package dev.novara.consensus.election;
 
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.consensus.session.ReplicaSession;
 import dev.novara.consensus.voter.FencingTokens;
 import dev.novara.protocol.Limits;
@@ -15,6 +16,12 @@ public final class ElectionQuorum {
   /** The first {@link #verifiedCount} are those of the verified replicas. */
   private final FencingTokens[] verifiedTokens = new FencingTokens[Limits.REPLICA_COUNT];
 
+  /** The first {@link #formerEndCount} are those of the counted members. */
+  private final LogEnd[] formerEnds = new LogEnd[Limits.REPLICA_COUNT];
+
+  private int formerEndCount;
+  private int highestEpoch;
+  private long highestBlockIndex;
   private long fencingToken;
   private int syncedCount;
   private int verifiedCount;
@@ -23,6 +30,9 @@ public final class ElectionQuorum {
   private boolean isSuperseded;
 
   void clear() {
+    formerEndCount = 0;
+    highestEpoch = 0;
+    highestBlockIndex = 0;
     fencingToken = 0;
     syncedCount = 0;
     verifiedCount = 0;
@@ -36,6 +46,19 @@ public final class ElectionQuorum {
     isSuperseded |= session.getMembership() == ReplicaSession.Membership.SUPERSEDING;
     if (session.isMember() || session.getMembership() == ReplicaSession.Membership.OBSOLETE) {
       add(session.getState(), session.isVerified(), session.getFencingTokens());
+    }
+    if (session.isMember()) {
+      addLog(
+          session.getHistory().getLastEpoch(), session.getLastBlockIndex(), session.getFormerEnd());
+    }
+  }
+
+  /** Adds the log of a counted member. {@code formerEnd} is unknown unless that one is empty. */
+  void addLog(int lastEpoch, long lastBlockIndex, LogEnd formerEnd) {
+    formerEnds[formerEndCount++] = formerEnd;
+    if (LogEnd.isAhead(lastEpoch, lastBlockIndex, highestEpoch, highestBlockIndex)) {
+      highestEpoch = lastEpoch;
+      highestBlockIndex = lastBlockIndex;
     }
   }
 
@@ -58,7 +81,8 @@ public final class ElectionQuorum {
    * two restarted ones whose disks were rolled back. Of the verified ones, each outdated one, and
    * in any case one, may have a stale host record. With all five present, no copy is left to wait
    * for. Two empty replicas and a rollback, however, are three lost promises, which can give an
-   * epoch two winners.
+   * epoch two winners. A damaged replica has its promise, and counts as an unverified one if
+   * another log is as high as its own was.
    */
   boolean isSafe() {
     int unverifiedCount = restartedCount - verifiedCount;
@@ -67,9 +91,19 @@ public final class ElectionQuorum {
     if (isSuperseded && syncedCount < Limits.QUORUM_SIZE) {
       return false;
     }
+    int coveredCount = countCoveredLogs();
     return getAbsentCount() == 0
-        ? emptyCount + Math.min(unverifiedCount, 1) <= TOLERATED_LOSS_COUNT
+        ? emptyCount - coveredCount + Math.min(unverifiedCount + coveredCount, 1)
+            <= TOLERATED_LOSS_COUNT
         : getAbsentCount() + emptyCount + suspectCount <= TOLERATED_LOSS_COUNT;
+  }
+
+  private int countCoveredLogs() {
+    int count = 0;
+    for (int index = 0; index < formerEndCount; index++) {
+      count += formerEnds[index].isAheadOf(highestEpoch, highestBlockIndex) ? 0 : 1;
+    }
+    return count;
   }
 
   private int countOutdatedRecords() {

@@ -59,16 +59,21 @@ public final class MessageReader {
   public <T extends MessageDecoderFlyweight> T readFields(T decoder) {
     position = MessageHeaderDecoder.ENCODED_LENGTH;
     int blockLength = header.blockLength();
-    checkAvailable(
-        0,
-        header.version() == OLDEST_VERSION
-            ? getOldestBlockLength(decoder)
-            : decoder.sbeBlockLength(),
-        blockLength);
+    checkAvailable(0, getMinBlockLength(decoder), blockLength);
     checkAvailable(position, blockLength, frame.capacity());
     decoder.wrap(frame, position, blockLength, header.version());
     dataEnd = position + blockLength;
     return decoder;
+  }
+
+  private int getMinBlockLength(MessageDecoderFlyweight decoder) {
+    if (header.version() == OLDEST_VERSION) {
+      return getOldestBlockLength(decoder);
+    }
+    return decoder.sbeTemplateId() == ReplicaStatusDecoder.TEMPLATE_ID
+            && header.version() < ReplicaStatusDecoder.formerEpochSinceVersion()
+        ? ReplicaStatusDecoder.formerEpochEncodingOffset()
+        : decoder.sbeBlockLength();
   }
 
   /** Each message with appended fields has a case, with the offset of the first of them. */

@@ -6,6 +6,7 @@ import dev.novara.consensus.codec.Flag;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.consensus.messages.HistoryReceiver;
 import dev.novara.consensus.messages.HistorySender;
@@ -71,6 +72,7 @@ public final class ReplicaSession {
   private boolean isConflicting;
   private boolean isVerified;
   private FencingTokens fencingTokens = FencingTokens.NONE;
+  private LogEnd formerEnd = LogEnd.UNKNOWN;
   private Membership membership = Membership.UNKNOWN;
   private boolean isCountedAsEmpty;
   private long bootId;
@@ -239,6 +241,10 @@ public final class ReplicaSession {
         || status.syncedFencingToken() != fencingTokens.synced()) {
       fencingTokens = new FencingTokens(status.fencingToken(), status.syncedFencingToken());
     }
+    if (status.formerEpoch() != formerEnd.epoch()
+        || status.formerBlockIndex() != formerEnd.blockIndex()) {
+      formerEnd = new LogEnd(status.formerEpoch(), status.formerBlockIndex());
+    }
     bootId = status.bootId();
     damagedBlockIndex = status.damagedBlockIndex();
     snapshotStep = status.snapshotStep();
@@ -310,6 +316,11 @@ public final class ReplicaSession {
 
   public FencingTokens getFencingTokens() {
     return fencingTokens;
+  }
+
+  /** As {@link dev.novara.consensus.voter.VoterStorage#getFormerEnd}, for a member. */
+  public LogEnd getFormerEnd() {
+    return isMember() ? formerEnd : LogEnd.UNKNOWN;
   }
 
   /** Returns the highest final block that the replica cannot read, or 0. */

@@ -1,5 +1,6 @@
 package dev.novara.consensus.voter;
 
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.consensus.log.LogTail;
 import dev.novara.protocol.EpochHistory;
 import java.lang.invoke.VarHandle;
@@ -71,6 +72,18 @@ public final class HostRecord {
       return Finding.ROLLED_BACK;
     }
     return buffer.getInt(slot + TRUSTED_OFFSET) == 1 ? Finding.VERIFIED : Finding.UNKNOWN;
+  }
+
+  /** Returns whether the record shows a promise or a block that a damaged disk never had. */
+  boolean isAheadOf(int storedPromise, LogEnd formerEnd) {
+    int slot = getCurrentSlot();
+    return slot != 0
+        && (storedPromise < buffer.getInt(slot + PROMISE_OFFSET)
+            || LogEnd.isAhead(
+                buffer.getInt(slot + EPOCH_OFFSET),
+                buffer.getLong(slot),
+                formerEnd.epoch(),
+                formerEnd.blockIndex()));
   }
 
   /** Records that the disk holds {@code storedPromise}, and the log up to {@code blockIndex}. */

@@ -5,6 +5,7 @@ import static dev.novara.consensus.messages.MessageWriter.toFlag;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.catchup.LagMonitor;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.consensus.messages.HistorySender;
 import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.protocol.EpochHistory;
@@ -43,6 +44,7 @@ final class StatusPublisher {
   private EpochHistory sentHistory = EpochHistory.EMPTY;
   private ReplicaState sentState = ReplicaState.NULL_VAL;
   private FencingTokens sentTokens = FencingTokens.NONE;
+  private LogEnd sentFormerEnd = LogEnd.UNKNOWN;
   private int sentPromisedEpoch;
   private long sentRestoreId;
   private int sentFinalEpoch;
@@ -92,6 +94,7 @@ final class StatusPublisher {
         || voter.getPromisedEpoch() != sentPromisedEpoch
         || voter.getRestoreId() != sentRestoreId
         || voter.getFencingTokens() != sentTokens
+        || !voter.getFormerEnd().equals(sentFormerEnd)
         || voter.isPreVoteGiven() != sentPreVote
         || isBound != sentBound
         || finalEpoch != sentFinalEpoch
@@ -102,6 +105,7 @@ final class StatusPublisher {
       sentPromisedEpoch = voter.getPromisedEpoch();
       sentRestoreId = voter.getRestoreId();
       sentTokens = voter.getFencingTokens();
+      sentFormerEnd = voter.getFormerEnd();
       sentPreVote = voter.isPreVoteGiven();
       sentBound = isBound;
       sentFinalEpoch = finalEpoch;
@@ -134,6 +138,8 @@ final class StatusPublisher {
         .clockNanos(nowNanos)
         .promisedEpoch(sentPromisedEpoch)
         .restoreId(sentRestoreId)
+        .formerEpoch(sentFormerEnd.epoch())
+        .formerBlockIndex(sentFormerEnd.blockIndex())
         .laneCount(venue.laneCount())
         .firmCount(venue.firmCount())
         .bookCapacity(venue.bookCapacity())

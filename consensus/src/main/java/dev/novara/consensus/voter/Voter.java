@@ -9,6 +9,7 @@ import dev.novara.consensus.catchup.LagMonitor;
 import dev.novara.consensus.codec.AppendDecoder;
 import dev.novara.consensus.codec.HeartbeatDecoder;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.consensus.log.LogTail;
 import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.consensus.messages.MessageReader;
@@ -67,7 +68,7 @@ public final class Voter {
   /** Whether the storage still reports blocks that the running task discards. */
   private boolean isTruncating;
 
-  /** Whether the empty flag must be stored before the promise. */
+  /** Whether the empty flag must be stored, without a former end, before the promise. */
   private boolean isEmptyMarkDue;
 
   /** Whether the last sequencer that asked this replica to join is of another incarnation. */
@@ -116,6 +117,8 @@ public final class Voter {
     // five.
     if (state == ReplicaState.RESTARTED && !Incarnations.isInitialPromise(promisedEpoch)) {
       verifyDisk();
+    } else if (state == ReplicaState.EMPTY) {
+      isEmptyMarkDue = hostRecord.isAheadOf(storage.getStoredPromise(), storage.getFormerEnd());
     }
     updateHostRecord();
   }
@@ -400,7 +403,7 @@ public final class Voter {
     storage.advanceFinalBlockIndex(finalBlockIndex);
     Connection connection = sequencer;
     if (!storage.isBusy()) {
-      isEmptyMarkDue &= !storage.isMarkedEmpty();
+      isEmptyMarkDue &= !storage.isMarkedEmpty() || !storage.getFormerEnd().equals(LogEnd.UNKNOWN);
       if (isEmptyMarkDue) {
         storage.beginEmptyMark(true);
       } else if (connection != null && !isPromiseDurable()) {
@@ -625,6 +628,15 @@ public final class Voter {
   /** Returns the sequencer's final step, which can be beyond this log. */
   long getAnnouncedFinalStep() {
     return announcedFinalStep;
+  }
+
+  /** As {@link VoterStorage#getFormerEnd}. An unused directory may have replaced one that voted. */
+  LogEnd getFormerEnd() {
+    return state != ReplicaState.EMPTY
+            || isEmptyMarkDue
+            || Incarnations.isInitialPromise(promisedEpoch)
+        ? LogEnd.UNKNOWN
+        : storage.getFormerEnd();
   }
 
   FencingTokens getFencingTokens() {

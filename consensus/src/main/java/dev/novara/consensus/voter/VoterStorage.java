@@ -1,6 +1,7 @@
 package dev.novara.consensus.voter;
 
 import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.consensus.log.LogTail;
 import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.protocol.EpochHistory;
@@ -40,6 +41,12 @@ public interface VoterStorage {
   /** Returns the durable flag of a replica that lost state and has not caught up since. */
   boolean isMarkedEmpty();
 
+  /**
+   * Returns where the log ended before damage cut it and set the empty flag. The replica has cast
+   * no counted vote beyond that. It is unknown without the flag, and after any other loss.
+   */
+  LogEnd getFormerEnd();
+
   /** Returns the last block that may never be truncated. */
   long getFinalBlockIndex();
 
@@ -72,6 +79,7 @@ public interface VoterStorage {
     return 0;
   }
 
+  /** Also makes {@link #getFormerEnd} unknown. */
   void beginEmptyMark(boolean isEmpty);
 
   /** Returns the highest final block that is known to be unreadable or missing, or 0. */

@@ -2,6 +2,7 @@ package dev.novara.consensus.warmup;
 
 import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.catchup.FetchHandler;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.consensus.log.LogTail;
 import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.consensus.voter.VoterStorage;
@@ -26,6 +27,7 @@ class MemoryStorage implements VoterStorage, FetchHandler {
   private int promise;
   private long restoreId;
   private boolean isMarkedEmpty;
+  private LogEnd formerEnd = LogEnd.UNKNOWN;
   private @Nullable Runnable task;
 
   MemoryStorage(int tailBytes, boolean isMarkedEmpty) {
@@ -46,10 +48,25 @@ class MemoryStorage implements VoterStorage, FetchHandler {
     var copy = new MemoryStorage(tailBytes, isMarkedEmpty);
     blocks.subList(0, (int) flushedPosition.blockIndex()).forEach(copy::append);
     copy.promise = promise;
+    copy.formerEnd = formerEnd;
     copy.restoreId = restoreId;
     copy.finalBlockIndex = finalBlockIndex;
     copy.flush();
     return copy;
+  }
+
+  /** Does what a start does that finds damage after {@code lastBlockIndex}. */
+  void discardDamagedBlocks(long lastBlockIndex) {
+    formerEnd = LogEnd.of(flushedPosition);
+    isMarkedEmpty = true;
+    finalBlockIndex = Math.min(finalBlockIndex, lastBlockIndex);
+    beginTruncation(lastBlockIndex);
+    flush();
+  }
+
+  @Override
+  public LogEnd getFormerEnd() {
+    return formerEnd;
   }
 
   @Override
@@ -137,7 +154,11 @@ class MemoryStorage implements VoterStorage, FetchHandler {
 
   @Override
   public void beginEmptyMark(boolean isEmpty) {
-    task = () -> isMarkedEmpty = isEmpty;
+    task =
+        () -> {
+          isMarkedEmpty = isEmpty;
+          formerEnd = LogEnd.UNKNOWN;
+        };
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.UnsupportedVersionException;
@@ -65,7 +66,7 @@ class MessageTest {
 
     assertThat(captureFrame())
         .isEqualTo(
-            "36" + toVersion9(VOTE_FRAME).substring(2) + "5a00000000000000050000000000000001");
+            "36" + toVersion(10, VOTE_FRAME).substring(2) + "5a00000000000000050000000000000001");
     assertThat(wrapFrame(VOTE_FRAME)).isEqualTo(VoteDecoder.TEMPLATE_ID);
     assertThat(reader.readFields(new VoteDecoder()).hashPrefix()).isEqualTo(-2);
     var report = new ApplierReport.Copy();
@@ -78,7 +79,7 @@ class MessageTest {
   void aHistoryUpdateKeepsItsLayout() {
     writer.writeHistoryUpdate(0, HISTORY.entries(), true);
 
-    assertThat(captureFrame()).isEqualTo(toVersion9(HISTORY_FRAME));
+    assertThat(captureFrame()).isEqualTo(toVersion(10, HISTORY_FRAME));
     assertThat(readHistory(HISTORY_FRAME)).isEqualTo(HISTORY);
   }
 
@@ -134,7 +135,7 @@ class MessageTest {
 
   @Test
   void fieldsThatALaterVersionHasAppendedAreSkipped() {
-    String frame = "0700010001000a00" + "00000000" + "01" + "abcd" + HISTORY_FRAME.substring(26);
+    String frame = "0700010001000b00" + "00000000" + "01" + "abcd" + HISTORY_FRAME.substring(26);
 
     assertThat(readHistory(frame)).isEqualTo(HISTORY);
   }
@@ -156,7 +157,7 @@ class MessageTest {
     reader.beginData();
     assertThat(reader.readBytes()).containsExactly(42);
 
-    wrapFrame(toVersion9(frame));
+    wrapFrame(toVersion(9, frame));
     assertThatThrownBy(() -> reader.readFields(new SnapshotChunkDecoder()))
         .isInstanceOf(MalformedDataException.class);
   }
@@ -189,8 +190,22 @@ class MessageTest {
     assertThat(report.getDueFirms().stream()).isEmpty();
   }
 
-  private static String toVersion9(String frame) {
-    return frame.substring(0, 12) + "0900" + frame.substring(16);
+  @Test
+  void aStatusOfVersion9HasNoFormerEnd() {
+    String frame = "8600020001000900" + "01".repeat(134);
+
+    wrapFrame(frame);
+    ReplicaStatusDecoder status = reader.readFields(new ReplicaStatusDecoder());
+
+    assertThat(new LogEnd(status.formerEpoch(), status.formerBlockIndex()))
+        .isEqualTo(LogEnd.UNKNOWN);
+    wrapFrame(toVersion(10, frame));
+    assertThatThrownBy(() -> reader.readFields(new ReplicaStatusDecoder()))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  private static String toVersion(int version, String frame) {
+    return frame.substring(0, 12) + "%02x00".formatted(version) + frame.substring(16);
   }
 
   private EpochHistory readHistory(String frame) {

@@ -138,6 +138,47 @@ class RollbackTest {
   }
 
   @Test
+  void twoDamagedReplicasElectAfterAPowerLossIfAnotherLogIsAsHigh() {
+    restartAllWithDamage(0, 1);
+
+    cluster.runUntil(cluster.startSequencer(0)::isServing);
+
+    assertThat(cluster.getFinalStep(0)).isEqualTo(5);
+  }
+
+  @Test
+  void aDamagedAndAWipedReplicaElectAfterAPowerLoss() {
+    restartAllWithDamage(0);
+    cluster.wipeReplica(1);
+
+    cluster.runUntil(cluster.startSequencer(0)::isServing);
+
+    assertThat(cluster.getFinalStep(0)).isEqualTo(5);
+  }
+
+  @Test
+  void twoDamagedReplicasDoNotElectIfTheThirdCopyIsRolledBack() {
+    restartAllWithDamage(0, 1);
+    cluster.cutPower(2);
+    cluster.startReplica(2, oldDisks.get(2));
+
+    assertNoElection();
+  }
+
+  @Test
+  void theFormerEndOfADiskThatIsBehindItsHostRecordIsErased() {
+    oldDisks.getFirst().discardDamagedBlocks(0);
+    rollBack(0);
+    cluster.runTimeouts(1);
+    cluster.startReplica(0, cluster.cutPower(0));
+    cluster.wipeReplica(1);
+    cluster.hostRecords.remove(2);
+    rollBack(2);
+
+    assertNoElection();
+  }
+
+  @Test
   void aDiskThatReturnsAfterAStartWithoutItStillCounts() {
     List<MemoryStorage> disks = IntStream.range(0, 3).mapToObj(cluster::copyDisk).toList();
     List.of(0, 1, 2).forEach(cluster::wipeReplica);
@@ -160,6 +201,12 @@ class RollbackTest {
     cluster.startReplica(0, cluster.cutPower(0));
 
     assertThat(cluster.getVoter(0).getState()).isEqualTo(ReplicaState.EMPTY);
+  }
+
+  private void restartAllWithDamage(int... damagedIndexes) {
+    List<MemoryStorage> disks = IntStream.range(0, 5).mapToObj(cluster::cutPower).toList();
+    IntStream.of(damagedIndexes).forEach(index -> disks.get(index).discardDamagedBlocks(1));
+    IntStream.range(0, 5).forEach(index -> cluster.startReplica(index, disks.get(index)));
   }
 
   private void rollBack(int index) {

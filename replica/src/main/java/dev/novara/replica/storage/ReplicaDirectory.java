@@ -1,5 +1,6 @@
 package dev.novara.replica.storage;
 
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
@@ -158,8 +159,10 @@ public final class ReplicaDirectory implements AutoCloseable {
       var metadata = new ReplicaMetadata(disk, stored, settings.getWriteGapBytes());
       resources.push(metadata::closeFile);
       metadata.flushFile();
-      if (report.outcome() == Outcome.DAMAGED || !stored.isRedundant()) {
-        metadata.storeEmptyFlag(metadata.isEmpty() || report.outcome() == Outcome.DAMAGED);
+      if (report.outcome() == Outcome.DAMAGED) {
+        metadata.storeDamage(LogRecovery.findEndBehindDamage(disk, chain, stored.newest()));
+      } else if (!stored.isRedundant()) {
+        metadata.rewriteCopies();
       }
       var log = new BlockLog(disk, recovery, settings, clock);
       resources.push(log::closeFiles);
@@ -395,7 +398,8 @@ public final class ReplicaDirectory implements AutoCloseable {
     if (!isDiscardDue && !isRepairPermitted) {
       return false;
     }
-    isDiscardUnreported |= log.discardDamagedBlocks(() -> metadata.storeEmptyFlag(true));
+    isDiscardUnreported |=
+        log.discardDamagedBlocks(() -> metadata.storeDamage(LogEnd.of(log.getFlushedPosition())));
     if (isDiscardUnreported && isDiscardDue) {
       // Unlike in a permitted repair, no other replica is known to have the snapshot's steps.
       LogPrefix snapshot = snapshots.findNewestPrefix();

@@ -2,6 +2,7 @@ package dev.novara.replica.storage;
 
 import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.protocol.Limits;
 import dev.novara.replica.storage.disk.Disk;
 import dev.novara.replica.storage.disk.DiskFailureException;
@@ -128,13 +129,45 @@ public final class ReplicaMetadata {
       throw new IllegalArgumentException(
           "epoch " + epoch + " is below the promised epoch " + current.promisedEpoch());
     }
-    storeCopies(epoch, restoreId, current.isEmpty(), current.hasLog(), current.bounds());
+    storeCopies(
+        epoch,
+        restoreId,
+        current.isEmpty(),
+        current.hasLog(),
+        current.bounds(),
+        current.formerEnd());
   }
 
-  /** Durable on return. May be repeated after a {@link DiskFullException}. */
+  /**
+   * Erases the former end. Durable on return. May be repeated after a {@link DiskFullException}.
+   */
   public synchronized void storeEmptyFlag(boolean isEmpty) {
+    storeState(isEmpty, LogEnd.UNKNOWN);
+  }
+
+  /** Sets the empty flag before damage cuts a log that ends at {@code logEnd}. */
+  synchronized void storeDamage(LogEnd logEnd) {
+    storeState(true, current.isEmpty() ? current.formerEnd().selectHigher(logEnd) : logEnd);
+  }
+
+  /** Replaces an invalid copy. */
+  synchronized void rewriteCopies() {
+    storeState(current.isEmpty(), current.formerEnd());
+  }
+
+  private void storeState(boolean isEmpty, LogEnd formerEnd) {
     storeCopies(
-        current.promisedEpoch(), current.restoreId(), isEmpty, current.hasLog(), current.bounds());
+        current.promisedEpoch(),
+        current.restoreId(),
+        isEmpty,
+        current.hasLog(),
+        current.bounds(),
+        formerEnd);
+  }
+
+  /** As {@link dev.novara.consensus.voter.VoterStorage#getFormerEnd}. */
+  public LogEnd getFormerEnd() {
+    return current.formerEnd();
   }
 
   public LogBounds getBounds() {
@@ -145,7 +178,13 @@ public final class ReplicaMetadata {
   synchronized void updateBounds(UnaryOperator<LogBounds> update) {
     LogBounds bounds = update.apply(current.bounds());
     if (!bounds.equals(current.bounds()) || !current.hasLog()) {
-      storeCopies(current.promisedEpoch(), current.restoreId(), current.isEmpty(), true, bounds);
+      storeCopies(
+          current.promisedEpoch(),
+          current.restoreId(),
+          current.isEmpty(),
+          true,
+          bounds,
+          current.formerEnd());
     }
   }
 
@@ -166,17 +205,29 @@ public final class ReplicaMetadata {
 
   private static void encodeSlot(MetadataRecord value, PageBuffer buffer) {
     value.encode(buffer.getBytes());
-    buffer.getBytes().putBytes(PAGE_BYTES, buffer.getBytes(), 0, MetadataRecord.BYTES);
+    buffer.getBytes().putBytes(PAGE_BYTES, buffer.getBytes(), 0, MetadataRecord.MAX_BYTES);
   }
 
   private void storeCopies(
-      int epoch, long restoreId, boolean isEmpty, boolean hasLog, LogBounds bounds) {
+      int epoch,
+      long restoreId,
+      boolean isEmpty,
+      boolean hasLog,
+      LogBounds bounds,
+      LogEnd formerEnd) {
     if (failure != null) {
       throw failure;
     }
     var updated =
         new MetadataRecord(
-            ++lastRevision, current.identity(), epoch, restoreId, isEmpty, hasLog, bounds);
+            ++lastRevision,
+            current.identity(),
+            epoch,
+            restoreId,
+            isEmpty,
+            hasLog,
+            bounds,
+            formerEnd);
     encodeSlot(updated, buffer);
     try {
       buffer.write(file, marginBytes + (long) nextSlotIndex * slotStrideBytes, SLOT_BYTES);

@@ -28,6 +28,7 @@ public final class RecordFrame {
   /** The code is the stored type. */
   public enum Type {
     METADATA('M', "replica metadata", 4),
+    FORMER_END('E', "former end of the log", 1),
     GROUP('G', "log segment", GroupHeader.STORED_GAP_VERSION),
     SNAPSHOT('S', "snapshot", VERSION),
     MANIFEST('B', "backup manifest", 3);

@@ -375,7 +375,10 @@ public final class BlockLog {
     return view.getDamage() != null;
   }
 
-  /** If a reader reported damage, runs {@code beforeDiscard} and truncates before the damage. */
+  /**
+   * If a reader reported damage, flushes, runs {@code beforeDiscard} and truncates before the
+   * damage.
+   */
   public boolean discardDamagedBlocks(Runnable beforeDiscard) {
     LogView.Damage damage = view.getDamage();
     if (damage == null) {
@@ -386,10 +389,10 @@ public final class BlockLog {
     boolean isInLog =
         segmentIndex >= 0 && state.segments().get(segmentIndex).equals(damage.segment());
     if (isInLog) {
-      beforeDiscard.run();
-      isDiscardUnreported = true;
       runWithAppendSuspended(
           () -> {
+            beforeDiscard.run();
+            isDiscardUnreported = true;
             try (var reader = new SegmentReader(disk, null)) {
               SegmentReader.Head head = reader.readHead(damage.segment().sequence());
               if (head != null) {

@@ -1,5 +1,8 @@
 package dev.novara.replica.storage.log;
 
+import dev.novara.consensus.log.LogEnd;
+import dev.novara.protocol.block.LogPosition;
+import dev.novara.replica.storage.MetadataRecord;
 import dev.novara.replica.storage.RecoveryReport;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import dev.novara.replica.storage.disk.Disk;
@@ -60,6 +63,23 @@ public record LogRecovery(
             scan.getEnd(),
             new RecoveryReport(Outcome.FINAL_BLOCKS_DAMAGED, report.description()),
             scan.getFirstDamage());
+  }
+
+  /** Returns where the log ends behind its defects. That is unknown if they include the end. */
+  public static LogEnd findEndBehindDamage(Disk disk, SegmentChain chain, MetadataRecord metadata) {
+    if (chain.segments().isEmpty() || chain.hasDamagedEnd()) {
+      return LogEnd.UNKNOWN;
+    }
+    var scan = new DamageScan();
+    try (var reader = new SegmentReader(disk, null)) {
+      if (!scan.scanSegment(reader, chain.segments().getLast(), Long.MAX_VALUE)) {
+        return LogEnd.UNKNOWN;
+      }
+    }
+    LogPosition end = scan.getEnd().position();
+    return LogBounds.findEndDefect(disk, metadata, chain.segments(), end.blockIndex()) == null
+        ? LogEnd.of(end)
+        : LogEnd.UNKNOWN;
   }
 
   /**

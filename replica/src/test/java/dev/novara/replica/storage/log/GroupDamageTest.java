@@ -3,10 +3,11 @@ package dev.novara.replica.storage.log;
 import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.protocol.ExpectedToFail;
+import dev.novara.consensus.log.LogEnd;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.replica.storage.BlockChain;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.ReplicaMetadata;
 import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.StoredBytes;
 import dev.novara.replica.storage.disk.Disk;
@@ -27,7 +28,9 @@ class GroupDamageTest {
 
   private final SimulatedDisk disk = BlockChain.createFormattedDisk(7);
   private final BlockChain chain = new BlockChain(7);
-  private final BlockLog log = BlockChain.openDirectory(disk, StorageSettings.DEFAULT).getLog();
+  private final ReplicaDirectory directory =
+      BlockChain.openDirectory(disk, StorageSettings.DEFAULT);
+  private final BlockLog log = directory.getLog();
   private final String name = log.getSegments().getLast().getFileName();
 
   @ParameterizedTest
@@ -96,19 +99,69 @@ class GroupDamageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica must not vote for a block that it cannot read",
-      failure = "replica is empty")
-  void damageToABlockThatIsNotFinalKeepsTheVote() {
+  void damageToABlockThatIsNotFinalKeepsTheFormerEndUntilTheCatchUp() {
     int position = getSegmentBytes();
     BlockChain.appendBlock(log, chain.addBlock());
     log.sealTail();
 
     SimulatedDisk damaged = copyWithDamage(position, position + SECTOR_BYTES, 0xA5);
 
-    assertThat(BlockChain.openDirectory(damaged).getMetadata().isEmpty())
-        .as("replica is empty")
-        .isFalse();
+    for (int startCount = 0; startCount < 2; startCount++) {
+      ReplicaMetadata metadata = BlockChain.openDirectory(damaged).getMetadata();
+      metadata.storePromise(100 + startCount, 0);
+      assertThat(metadata.isEmpty()).isTrue();
+      assertThat(metadata.getFormerEnd()).isEqualTo(LogEnd.of(log.getFlushedPosition()));
+      damaged.losePower();
+    }
+    BlockChain.openDirectory(damaged).getMetadata().storeEmptyFlag(false);
+    damaged.losePower();
+    assertThat(BlockChain.openDirectory(damaged).getMetadata().getFormerEnd())
+        .isEqualTo(LogEnd.UNKNOWN);
+  }
+
+  @Test
+  void theFormerEndOfACutSegmentIsUnknown() {
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.flush();
+    int position = getSegmentBytes();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.flush();
+    directory.recordLogEnd();
+
+    SimulatedDisk damaged = copyWithDamage(position, getSegmentBytes(), 0);
+    ReplicaMetadata metadata = BlockChain.openDirectory(damaged).getMetadata();
+
+    assertThat(metadata.isEmpty()).isTrue();
+    assertThat(metadata.getFormerEnd()).isEqualTo(LogEnd.UNKNOWN);
+  }
+
+  @Test
+  void theFormerEndAfterDamageInAnEmptyReplicaStaysUnknown() {
+    directory.getMetadata().storeEmptyFlag(true);
+    int position = getSegmentBytes();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.sealTail();
+
+    SimulatedDisk damaged = copyWithDamage(position, position + SECTOR_BYTES, 0xA5);
+
+    assertThat(BlockChain.openDirectory(damaged).getMetadata().getFormerEnd())
+        .isEqualTo(LogEnd.UNKNOWN);
+  }
+
+  @Test
+  void theFormerEndOfARunningReplicaIncludesTheBlocksThatAwaitedTheirFlush() {
+    int position = getSegmentBytes();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.sealTail();
+    log.getView().reportDamage(new LogView.Damage(log.getSegments().getLast(), 1), 1);
+    disk.flipBit(name, 8L * (position + GroupHeader.BYTES + 40));
+    BlockChain.appendBlock(log, chain.addBlock());
+
+    assertThat(directory.discardDamagedBlocks()).isTrue();
+
+    assertThat(log.getFlushedBlockIndex()).isZero();
+    assertThat(directory.getMetadata().getFormerEnd())
+        .isEqualTo(LogEnd.of(chain.getBlock(2).getPosition()));
   }
 
   @Test
