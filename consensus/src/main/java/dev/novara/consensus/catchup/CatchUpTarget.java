@@ -1,5 +1,7 @@
 package dev.novara.consensus.catchup;
 
+import org.jspecify.annotations.Nullable;
+import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.block.BlockHeader;
 
 /** A run of blocks that {@link PeerCatchUp} extends. */
@@ -20,6 +22,11 @@ public interface CatchUpTarget {
 
   /** Returns the rate at which to fetch, or 0 while nothing should be fetched. */
   int getBytesPerSecond();
+
+  /** Returns the connection of a sequencer that relays fetch requests, or null. */
+  default @Nullable Connection getRelay() {
+    return null;
+  }
 
   long getLastBlockIndex();
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies the blocks that the sequencer does not stream from one peer at a time, at the rate that
  * the sequencer allows. It moves to the next peer when one fails, is slow or has no usable block.
+ *
+ * <p>If all peers have failed and one was unreachable, it alternates between them and the sequencer's
+ * {@link FetchRelay}, which has this replica's own index in the arrays.
  */
 public final class PeerCatchUp implements LogFetcher.Listener {
   /** A peer's rate is measured over this many progress timeouts. */
@@ -57,6 +60,13 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   private long startNanos;
   private boolean isSearchAbandoned;
   private int peerIndex;
+  private int lastDirectIndex;
+
+  /** The peers that were left in a row without a usable response. */
+  private int failedPeerCount;
+
+  private boolean hasUnreachablePeer;
+  private boolean isRelayLogged;
 
   /**
    * Whether this peer made an offer on its previous connection. All others have been tried since.
@@ -109,7 +119,7 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   }
 
   public void onClosed(Connection closed, long nowNanos) {
-    if (closed == connection) {
+    if (closed == connection || closed == fetcher.getSource()) {
       selectNextPeer(nowNanos);
     }
   }
@@ -128,6 +138,10 @@ public final class PeerCatchUp implements LogFetcher.Listener {
       // The offers outlast the pause between two attempts to start an epoch.
       if (nowNanos - catchUpNanos > settings.getConnectionTimeoutNanos()) {
         clearOffers();
+        clearFailures();
+        if (isRelaying()) {
+          selectNextPeer(nowNanos);
+        }
       }
       if (connection != null
           && !isConnected
@@ -137,17 +151,41 @@ public final class PeerCatchUp implements LogFetcher.Listener {
         disconnect();
       }
     } else if (nowNanos - nextRequestNanos >= 0) {
-      requestBlocks(nowNanos);
+      if (isRelaying()) {
+        requestRelayedBlocks(nowNanos);
+      } else {
+        requestBlocks(nowNanos);
+      }
     }
+  }
+
+  private void requestRelayedBlocks(long nowNanos) {
+    Connection relay = target.getRelay();
+    if (relay == null) {
+      selectNextPeer(nowNanos);
+    } else if (target.hasCapacity()) {
+      if (!isRelayLogged) {
+        isRelayLogged = true;
+        eventLog.log(
+            "catching up through the sequencer, because no reachable peer supplies block %d: check the links between the replicas",
+            target.getLastBlockIndex() + 1);
+      }
+      activityNanos = nowNanos;
+      // The offers of a quorum are out of reach.
+      isSearchAbandoned = true;
+      updateGoal(nowNanos);
+      fetcher.requestBlocks(
+          relay, target.getLastBlockIndex() + 1, FetchMode.STORED, false, nowNanos);
+    }
+  }
+
+  private boolean isRelaying() {
+    return peerIndex == replicaIndex;
   }
 
   private void requestBlocks(long nowNanos) {
     if (connection == null) {
-      activityNanos = nowNanos;
-      rateNanos = nowNanos;
-      rateByteCount = 0;
-      isOfferRepeated = offeredBlockIndexes[peerIndex] > 0;
-      offeredBlockIndexes[peerIndex] = 0;
+      beginAttempt(nowNanos);
       connection =
           network.connect(
               settings.replicaAddresses().get(peerIndex), Principal.ofReplica(peerIndex));
@@ -171,6 +209,14 @@ public final class PeerCatchUp implements LogFetcher.Listener {
           goal == Goal.NEWEST_SNAPSHOT,
           nowNanos);
     }
+  }
+
+  private void beginAttempt(long nowNanos) {
+    activityNanos = nowNanos;
+    rateNanos = nowNanos;
+    rateByteCount = 0;
+    isOfferRepeated = offeredBlockIndexes[peerIndex] > 0;
+    offeredBlockIndexes[peerIndex] = 0;
   }
 
   private void updateGoal(long nowNanos) {
@@ -284,6 +330,9 @@ public final class PeerCatchUp implements LogFetcher.Listener {
       selectNextPeer(nowNanos);
       return;
     }
+    if (!isRelaying()) {
+      clearFailures();
+    }
     if (isPeerSlow(byteCount, bytesPerSecond, nowNanos)) {
       selectNextPeer(nowNanos);
     }
@@ -317,11 +366,36 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   }
 
   private void selectNextPeer(long nowNanos) {
+    if (!isRelaying()) {
+      lastDirectIndex = peerIndex;
+      failedPeerCount++;
+      hasUnreachablePeer |= !isConnected;
+    }
     disconnect();
-    do {
-      peerIndex = (peerIndex + 1) % Limits.REPLICA_COUNT;
-    } while (peerIndex == replicaIndex);
+    if (!isRelaying() && isRelayDue()) {
+      peerIndex = replicaIndex;
+      beginAttempt(nowNanos);
+    } else {
+      peerIndex = lastDirectIndex;
+      do {
+        peerIndex = (peerIndex + 1) % Limits.REPLICA_COUNT;
+      } while (isRelaying());
+    }
     nextRequestNanos = nowNanos + settings.getHeartbeatIntervalNanos();
+  }
+
+  /** A peer that offers a snapshot supplies it in the next round. */
+  private boolean isRelayDue() {
+    return failedPeerCount >= Limits.REPLICA_COUNT - 1
+        && hasUnreachablePeer
+        && target.getRelay() != null
+        && countOffers(false) == (offeredBlockIndexes[replicaIndex] > 0 ? 1 : 0);
+  }
+
+  private void clearFailures() {
+    failedPeerCount = 0;
+    hasUnreachablePeer = false;
+    isRelayLogged = false;
   }
 
   private void disconnect() {

@@ -119,6 +119,11 @@ public final class MessageReader {
     return bytes;
   }
 
+  /** Adds the field's bytes to the message that {@code writer} has begun. */
+  public void copyData(MessageWriter writer) {
+    writer.addBytes(frame, position, getRemainingDataBytes());
+  }
+
   /**
    * Returns the next block, whose checksum and hashes are valid, or null at the end of the field.
    */

@@ -1,5 +1,8 @@
 package dev.novara.consensus.proposer;
 
+import dev.novara.consensus.codec.SnapshotRequestDecoder;
+import dev.novara.consensus.codec.FetchRequestDecoder;
+import dev.novara.consensus.catchup.FetchRelay;
 import dev.novara.consensus.BackOffTimer;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
@@ -38,6 +41,7 @@ public final class ProposerEndpoint implements Network.Handler {
   private final ReplacementFilter replacementFilter = new ReplacementFilter(sessions);
   private final Network network;
   private final Proposer proposer;
+  private final FetchRelay relay;
   private final QuorumClock quorumClock;
   private final MessageReader reader = new MessageReader();
 
@@ -70,6 +74,7 @@ public final class ProposerEndpoint implements Network.Handler {
       errorTimers[index] = new BackOffTimer(0);
     }
     proposer = new Proposer(settings, sequencerIndex, sessions, pipeline, eventLog, nowNanos);
+    relay = new FetchRelay(settings, sessions);
   }
 
   /** Call it before the first poll of the network. */
@@ -160,6 +165,10 @@ public final class ProposerEndpoint implements Network.Handler {
     }
   }
 
+  private boolean isActive() {
+    return proposer.getRole() == Proposer.Role.ACTIVE;
+  }
+
   private void onMessage(
       ReplicaSession session, Connection connection, int templateId, long nowNanos) {
     switch (templateId) {
@@ -185,10 +194,20 @@ public final class ProposerEndpoint implements Network.Handler {
           proposer.onElectionResponse(session, reader.readFields(electionResponse));
       case ConfirmResponseDecoder.TEMPLATE_ID ->
           proposer.onConfirmResponse(session, reader.readFields(confirmResponse));
-      case FetchResponseDecoder.TEMPLATE_ID ->
+      case FetchResponseDecoder.TEMPLATE_ID -> {
+        if (!relay.tryForwardBlocks(connection, reader)) {
           proposer.getFetcher().onFetchResponse(connection, reader, nowNanos);
-      case SnapshotChunkDecoder.TEMPLATE_ID ->
+        }
+      }
+      case SnapshotChunkDecoder.TEMPLATE_ID -> {
+        if (!relay.tryForwardChunk(connection, reader)) {
           proposer.getFetcher().onSnapshotChunk(connection, reader, nowNanos);
+        }
+      }
+      case FetchRequestDecoder.TEMPLATE_ID ->
+          relay.onFetchRequest(session.getReplicaIndex(), connection, reader, isActive(), nowNanos);
+      case SnapshotRequestDecoder.TEMPLATE_ID ->
+          relay.onSnapshotRequest(session.getReplicaIndex(), connection, reader, isActive(), nowNanos);
       case ControlRequestDecoder.TEMPLATE_ID -> {
         ControlStep control = reader.readControl(controlRequest);
         controlHandler.onControlRequest(

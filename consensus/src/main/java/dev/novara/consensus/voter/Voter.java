@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * is bound to the one connection whose sequencer holds its promise.
  */
 public final class Voter {
+  /** The schema version from which a sequencer relays fetch requests. */
+  private static final int FIRST_RELAYING_VERSION = 10;
+
   private enum Phase {
     /** No connected sequencer holds the promise. */
     UNBOUND,
@@ -84,6 +87,7 @@ public final class Voter {
   private long tickNanos;
   private long syncBlockIndex;
   private int catchUpBytesPerSecond;
+  private boolean isSequencerRelaying;
   private long finalBlockIndex;
   private long finalStep;
   private long announcedFinalStep;
@@ -292,6 +296,7 @@ public final class Voter {
     syncBlockIndex = append.syncBlockIndex();
     announcedFinalStep = append.finalStep();
     catchUpBytesPerSecond = append.catchUpBytesPerSecond();
+    isSequencerRelaying = append.actingVersion() >= FIRST_RELAYING_VERSION;
     lagMonitor.onFinalBlockAnnounced(append.finalBlockIndex());
     positionMonitor.onFinalBlockAnnounced(append.finalBlockIndex());
     reader.beginData();
@@ -604,6 +609,11 @@ public final class Voter {
   /** Returns the rate at which to fetch blocks from peers, or 0 while none should be fetched. */
   public int getCatchUpBytesPerSecond() {
     return phase == Phase.JOINED ? catchUpBytesPerSecond : 0;
+  }
+
+  /** As {@link dev.novara.consensus.catchup.CatchUpTarget#getRelay}. */
+  @Nullable Connection getRelay() {
+    return isSequencerRelaying && getCatchUpBytesPerSecond() > 0 ? sequencer : null;
   }
 
   /** Returns whether this replica votes for {@code connection} and receives its heartbeats. */

@@ -1,5 +1,7 @@
 package dev.novara.consensus.voter;
 
+import org.jspecify.annotations.Nullable;
+import dev.novara.protocol.net.Network.Connection;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.catchup.CatchUpTarget;
@@ -18,6 +20,11 @@ record VoterCatchUpTarget(ConsensusSettings settings, Voter voter, VoterStorage 
   @Override
   public int getBytesPerSecond() {
     return voter.getCatchUpBytesPerSecond();
+  }
+
+  @Override
+  public @Nullable Connection getRelay() {
+    return voter.getRelay();
   }
 
   @Override

@@ -377,10 +377,6 @@ public final class VoterEndpoint implements Network.Handler {
 
   private void onPeerMessage(Connection connection, int templateId) {
     switch (templateId) {
-      case FetchResponseDecoder.TEMPLATE_ID ->
-          catchUp.getFetcher().onFetchResponse(connection, reader, clock.nanoTime());
-      case SnapshotChunkDecoder.TEMPLATE_ID ->
-          catchUp.getFetcher().onSnapshotChunk(connection, reader, clock.nanoTime());
       case ArchiveRequestDecoder.TEMPLATE_ID -> {
         ArchiveRequestDecoder request = reader.readFields(new ArchiveRequestDecoder());
         requireArchiveHandler()
@@ -405,6 +401,10 @@ public final class VoterEndpoint implements Network.Handler {
 
   private void onFetchMessage(Connection connection, int templateId) {
     switch (templateId) {
+      case FetchResponseDecoder.TEMPLATE_ID ->
+          catchUp.getFetcher().onFetchResponse(connection, reader, clock.nanoTime());
+      case SnapshotChunkDecoder.TEMPLATE_ID ->
+          catchUp.getFetcher().onSnapshotChunk(connection, reader, clock.nanoTime());
       case FetchRequestDecoder.TEMPLATE_ID -> {
         reader.readFields(fetchRequest);
         fetchHandler.onFetchRequest(
