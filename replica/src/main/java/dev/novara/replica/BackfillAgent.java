@@ -60,6 +60,7 @@ final class BackfillAgent implements Agent, AutoCloseable {
   private final EventLog eventLog;
   private @Nullable Attempt attempt;
   private @Nullable ArchiveBackfill archivePass;
+  private @Nullable SnapshotBackfill snapshotPass;
 
   /** The log's first segment, if {@code archivePass} searches for blocks that no peer's log has. */
   private @Nullable Segment missingHead;
@@ -97,7 +98,9 @@ final class BackfillAgent implements Agent, AutoCloseable {
       @Override
       public void idle() {
         LockSupport.parkNanos(
-            attempt == null && archivePass == null ? IDLE_SLEEP_NANOS : ACTIVE_SLEEP_NANOS);
+            attempt == null && archivePass == null && snapshotPass == null
+                ? IDLE_SLEEP_NANOS
+                : ACTIVE_SLEEP_NANOS);
       }
 
       @Override
@@ -114,7 +117,8 @@ final class BackfillAgent implements Agent, AutoCloseable {
     Segment head = isEmpty ? null : directory.findBackfillHead();
     try {
       if ((attempt != null && !attempt.head.equals(head))
-          || (archivePass != null && (isEmpty || !Objects.equals(missingHead, head)))) {
+          || (archivePass != null && (isEmpty || !Objects.equals(missingHead, head)))
+          || (snapshotPass != null && (isEmpty || snapshotPass.hasEnded()))) {
         close();
       }
       if (attempt == null
@@ -128,6 +132,9 @@ final class BackfillAgent implements Agent, AutoCloseable {
       }
       if (attempt != null) {
         return attempt.doWork();
+      }
+      if (snapshotPass != null) {
+        return snapshotPass.doWork();
       }
       // It counts as no work, so that the reads are spread out.
       directory.verifyNextSnapshot();
@@ -206,8 +213,21 @@ final class BackfillAgent implements Agent, AutoCloseable {
       retryFactor = 1;
       timeoutFactor = 1;
     }
-    close();
+    closeBlockTransfers();
     return 1;
+  }
+
+  /** Returns false unless the log's history up to {@code lastBlockIndex} includes the snapshot. */
+  static boolean tryStoreSnapshot(
+      ReplicaDirectory directory, BookSnapshot snapshot, long lastBlockIndex) {
+    var prefix = new LogPrefix(snapshot.position(), snapshot.history());
+    if (!ArchiveReader.isPrefixOf(prefix, directory.getLog().getEpochHistory(), lastBlockIndex)) {
+      return false;
+    }
+    try (SnapshotWriter writer = directory.getSnapshots().beginCopy(prefix, snapshot.chunks())) {
+      writer.writeAllChunks();
+    }
+    return true;
   }
 
   /** A pass can read much of the archive, and a peer's first listing of a large one is slow. */
@@ -227,6 +247,13 @@ final class BackfillAgent implements Agent, AutoCloseable {
   /** Deletes the files of an incomplete backfill. */
   @Override
   public void close() {
+    SnapshotBackfill closed = snapshotPass;
+    snapshotPass = null;
+    CloseHelper.close(closed);
+    closeBlockTransfers();
+  }
+
+  private void closeBlockTransfers() {
     Attempt closed = attempt;
     attempt = null;
     if (closed != null) {
@@ -273,10 +300,19 @@ final class BackfillAgent implements Agent, AutoCloseable {
       if (!prepender.canLink()) {
         return workCount;
       }
-      if (directory.completeBackfill(prepender)) {
-        eventLog.log("the log now starts at block %d", directory.getLog().getFirstBlockIndex());
-      }
+      boolean isLinked = directory.completeBackfill(prepender);
       close();
+      if (isLinked) {
+        eventLog.log("the log now starts at block %d", directory.getLog().getFirstBlockIndex());
+        snapshotPass =
+            new SnapshotBackfill(
+                settings,
+                replicaIndex,
+                directory,
+                networkFactory.get(),
+                clock,
+                head.base().blockIndex());
+      }
       return 1;
     }
 
@@ -312,15 +348,8 @@ final class BackfillAgent implements Agent, AutoCloseable {
       long headIndex = head.base().blockIndex();
       if (start.blockIndex() >= headIndex) {
         start = head.base();
-      } else {
-        var prefix = new LogPrefix(start, snapshot.history());
-        if (!ArchiveReader.isPrefixOf(prefix, directory.getLog().getEpochHistory(), headIndex)) {
-          return false;
-        }
-        try (SnapshotWriter writer =
-            directory.getSnapshots().beginCopy(prefix, snapshot.chunks())) {
-          writer.writeAllChunks();
-        }
+      } else if (!tryStoreSnapshot(directory, snapshot, headIndex)) {
+        return false;
       }
       LogPrepender previous = prepender;
       prepender = directory.beginBackfill(head, start);

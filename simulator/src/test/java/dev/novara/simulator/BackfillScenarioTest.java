@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.replica.storage.DirectoryInspection;
+import dev.novara.replica.storage.disk.FileNames;
 import dev.novara.simulator.Violation.Kind;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,6 +33,23 @@ class BackfillScenarioTest {
       scenario.getReplicas(1, 2).forEach(Service::enable);
       checkWholeLogs(scenario);
       assertThat(scenario.getCount(Coverage.Event.DAMAGED_LOGS)).isZero();
+    }
+  }
+
+  @Test
+  void backfilledReplicaGetsSnapshotsAmongTheOldBlocks() {
+    try (Scenario scenario = createLongLog(1)) {
+      ReplicaService wiped = scenario.getReplica(0);
+      wipeUntilSynced(scenario, wiped);
+      long headIndex = wiped.getLog().getFirstBlockIndex() - 1;
+
+      scenario.cluster.waitUntil(
+          "a snapshot precedes the one at which the replica started",
+          () ->
+              FileNames.listNumbers(wiped.getDisk(), FileNames.SNAPSHOT_SUFFIX).getFirst()
+                  < headIndex);
+
+      checkWholeLogs(scenario);
     }
   }
 

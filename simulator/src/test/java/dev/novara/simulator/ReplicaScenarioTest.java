@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.replica.storage.DirectoryInspection;
 import dev.novara.replica.storage.disk.Disk;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -388,6 +389,36 @@ class ReplicaScenarioTest {
       scenario.checkPromises();
       assertThat(scenario.cluster.replicas)
           .allMatch(replica -> replica.getLog().getFirstBlockIndex() == 1);
+    }
+  }
+
+  /** Replica 2 has the only intact block 15, and the latest damage, so it is repaired first. */
+  @Test
+  void repairBesideTwoBackfillsLosesNoBlock() {
+    try (Scenario scenario = BackfillScenarioTest.createLongLog(1)) {
+      List<ReplicaService> wiped = scenario.getReplicas(0, 1);
+      wiped.forEach(replica -> replica.setBackfillPaused(true));
+      wiped.forEach(replica -> BackfillScenarioTest.wipeUntilSynced(scenario, replica));
+      scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
+      flipBitInBlock(scenario.getReplica(2), 5);
+      flipBitInBlock(scenario.getReplica(2), 25);
+      scenario.getReplicas(3, 4).forEach(replica -> flipBitInBlock(replica, 15));
+      for (ReplicaService replica : scenario.getReplicas(2, 3, 4)) {
+        listFiles(replica, ".snapshot").forEach(replica.getDisk()::delete);
+      }
+      scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
+      scenario.cluster.waitUntil(
+          "the repair has begun", () -> scenario.getReplica(2).hasState(ReplicaState.EMPTY));
+      scenario.runMillis(300);
+      wiped.forEach(replica -> replica.setBackfillPaused(false));
+
+      scenario.checkPromises();
+
+      for (ReplicaService replica : scenario.cluster.replicas) {
+        assertThat(DirectoryInspection.inspect(replica.getDisk()).notes())
+            .as(replica.getName())
+            .noneMatch(note -> note.contains("are not in the archive"));
+      }
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.novara.consensus.catchup;
 
-import org.jspecify.annotations.Nullable;
-import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.net.Network.Connection;
+import org.jspecify.annotations.Nullable;
 
 /** A run of blocks that {@link PeerCatchUp} extends. */
 public interface CatchUpTarget {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Fetches blocks, or a snapshot in their place, from a replica. One request is open at a time. */
 public final class LogFetcher {
   /** Receives the result of a request. */
-  interface Listener {
+  public interface Listener {
     /** Returns false if the block is unusable, which discards the rest of the response. */
     boolean onFetchedBlock(BlockHeader block, long nowNanos);
 
@@ -48,14 +48,14 @@ public final class LogFetcher {
   private long requestNanos;
   private long timeoutNanos;
 
-  LogFetcher(ConsensusSettings settings, MessageWriter writer, Listener listener) {
+  public LogFetcher(ConsensusSettings settings, MessageWriter writer, Listener listener) {
     initialTimeoutNanos = settings.getProgressTimeoutNanos() / 2;
     timeoutNanos = initialTimeoutNanos;
     this.writer = writer;
     this.listener = listener;
   }
 
-  void requestBlocks(
+  public void requestBlocks(
       Connection connection,
       long firstBlockIndex,
       FetchMode mode,
@@ -73,13 +73,13 @@ public final class LogFetcher {
     writer.sendTo(connection);
   }
 
-  void cancel() {
+  public void cancel() {
     source = null;
     snapshotChunks.clear();
   }
 
   /** Returns the connection of the open request, or null if there is none. */
-  @Nullable Connection getSource() {
+  public @Nullable Connection getSource() {
     return source;
   }
 

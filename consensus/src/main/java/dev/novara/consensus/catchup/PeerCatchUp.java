@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Copies the blocks that the sequencer does not stream from one peer at a time, at the rate that
  * the sequencer allows. It moves to the next peer when one fails, is slow or has no usable block.
  *
- * <p>If all peers have failed and one was unreachable, it alternates between them and the sequencer's
- * {@link FetchRelay}, which has this replica's own index in the arrays.
+ * <p>If all peers have failed and one was unreachable, it alternates between them and the
+ * sequencer's {@link FetchRelay}, which has this replica's own index in the arrays.
  */
 public final class PeerCatchUp implements LogFetcher.Listener {
   /** A peer's rate is measured over this many progress timeouts. */

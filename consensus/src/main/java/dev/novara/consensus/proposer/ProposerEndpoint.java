@@ -1,14 +1,13 @@
 package dev.novara.consensus.proposer;
 
-import dev.novara.consensus.codec.SnapshotRequestDecoder;
-import dev.novara.consensus.codec.FetchRequestDecoder;
-import dev.novara.consensus.catchup.FetchRelay;
 import dev.novara.consensus.BackOffTimer;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.consensus.catchup.FetchRelay;
 import dev.novara.consensus.codec.ConfirmResponseDecoder;
 import dev.novara.consensus.codec.ControlRequestDecoder;
 import dev.novara.consensus.codec.ElectionResponseDecoder;
+import dev.novara.consensus.codec.FetchRequestDecoder;
 import dev.novara.consensus.codec.FetchResponseDecoder;
 import dev.novara.consensus.codec.HandoverRequestDecoder;
 import dev.novara.consensus.codec.HistoryUpdateDecoder;
@@ -17,6 +16,7 @@ import dev.novara.consensus.codec.ReplicaIdsDecoder;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
+import dev.novara.consensus.codec.SnapshotRequestDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.consensus.messages.MessageReader;
 import dev.novara.consensus.messages.MessageWriter;
@@ -207,7 +207,8 @@ public final class ProposerEndpoint implements Network.Handler {
       case FetchRequestDecoder.TEMPLATE_ID ->
           relay.onFetchRequest(session.getReplicaIndex(), connection, reader, isActive(), nowNanos);
       case SnapshotRequestDecoder.TEMPLATE_ID ->
-          relay.onSnapshotRequest(session.getReplicaIndex(), connection, reader, isActive(), nowNanos);
+          relay.onSnapshotRequest(
+              session.getReplicaIndex(), connection, reader, isActive(), nowNanos);
       case ControlRequestDecoder.TEMPLATE_ID -> {
         ControlStep control = reader.readControl(controlRequest);
         controlHandler.onControlRequest(

@@ -1,11 +1,11 @@
 package dev.novara.consensus.voter;
 
-import org.jspecify.annotations.Nullable;
-import dev.novara.protocol.net.Network.Connection;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.catchup.CatchUpTarget;
 import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.net.Network.Connection;
+import org.jspecify.annotations.Nullable;
 
 /** The end of a voter's log, as the target of its catch-up. */
 record VoterCatchUpTarget(ConsensusSettings settings, Voter voter, VoterStorage storage)

@@ -330,6 +330,8 @@ public final class ReplicaDirectory implements AutoCloseable {
    * Adds the blocks to the log. A snapshot must be stored at their start, unless that is block 1.
    */
   public boolean completeBackfill(LogPrepender prepender) {
+    // A start between the link and this record would take the pruned blocks for lost ones.
+    skipPrunedBlocks(prepender.getFirstSegment().base().blockIndex());
     backfilledSegment = prepender.getFirstSegment();
     return prepender.linkSegments();
   }

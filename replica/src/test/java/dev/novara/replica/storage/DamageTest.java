@@ -12,6 +12,7 @@ import dev.novara.replica.storage.disk.DiskFullException;
 import dev.novara.replica.storage.log.BlockLog;
 import dev.novara.replica.storage.log.LogDamageException;
 import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.log.LogPrepender;
 import dev.novara.replica.storage.log.LogReader;
 import dev.novara.replica.storage.log.Segment;
 import dev.novara.simulator.disk.SimulatedDisk;
@@ -360,6 +361,38 @@ class DamageTest {
     disk.delete(directory.getLog().getSegments().getLast().getFileName());
 
     assertThat(new StoredLog(disk).hasLostEnd()).isTrue();
+  }
+
+  @Test
+  void crashAtAnyOperationOfTheEndOfABackfillOfAPrunedLogIsNoDamage() {
+    for (int count = 0; count < 20; count++) {
+      chain.addBlock();
+    }
+    boolean hasCrashed = true;
+    for (int operationCount = 0; hasCrashed; operationCount++) {
+      SimulatedDisk crashing = BlockChain.createFormattedDisk(operationCount);
+      ReplicaDirectory directory = BlockChain.openDirectory(crashing);
+      BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(20));
+      directory.startLogAtSnapshot(chain.getPrefix(20));
+      BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(5));
+      LogPrepender prepender =
+          directory.beginBackfill(directory.findBackfillHead(), chain.getPrefix(5).position());
+      for (int index = 6; index <= 20; index++) {
+        assertThat(prepender.appendBlock(chain.getBlock(index))).isTrue();
+      }
+      crashing.crashAfter(operationCount);
+      try {
+        hasCrashed = !directory.completeBackfill(prepender);
+      } catch (SimulatedDisk.CrashError _) {
+        // The next start finds a part of the change.
+      }
+      crashing.losePower();
+
+      ReplicaDirectory recovered = BlockChain.openDirectory(crashing);
+
+      assertThat(recovered.getDamagedBlockIndex()).as("operation %d", operationCount).isZero();
+      assertThat(recovered.getBackfillBlockIndex()).isIn(5L, 20L);
+    }
   }
 
   @Test

@@ -50,6 +50,11 @@ public interface Disk {
   /** Returns the file names in ascending order. The lock and archived files are not listed. */
   List<String> listFiles();
 
+  /** Returns whether {@link #listFiles} has {@code name}. A large directory need not be listed. */
+  default boolean hasFile(String name) {
+    return listFiles().contains(name);
+  }
+
   File open(String name, Mode mode);
 
   /** Replaces {@code targetName} atomically. */

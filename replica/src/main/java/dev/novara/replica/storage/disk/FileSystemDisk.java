@@ -26,6 +26,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
@@ -169,6 +170,19 @@ public final class FileSystemDisk implements Disk {
     } catch (UncheckedIOException exception) {
       // The stream wraps a failure to read or close the directory.
       throw translateException("list", directory, Objects.requireNonNull(exception.getCause()));
+    }
+  }
+
+  @Override
+  public boolean hasFile(String name) {
+    Path path = directory.resolve(name);
+    try {
+      Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      return !UNLISTED_NAMES.contains(name);
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException exception) {
+      throw translateException("access", path, exception);
     }
   }
 

@@ -206,7 +206,7 @@ public final class SegmentMaintenance implements Agent {
   private void moveToArchive(String name, @Nullable String archivedName) {
     if (archivedName != null && isInArchive(archivedName)) {
       disk.delete(name);
-    } else if (disk.listFiles().contains(name)) {
+    } else if (disk.hasFile(name)) {
       disk.archive(name);
     }
   }
@@ -214,7 +214,7 @@ public final class SegmentMaintenance implements Agent {
   private boolean isInArchive(String archivedName) {
     try {
       Disk archive = disk.openArchive();
-      return archive != null && archive.listFiles().contains(archivedName);
+      return archive != null && archive.hasFile(archivedName);
     } catch (DiskFailureException exception) {
       throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);
     }

@@ -800,6 +800,36 @@ final class LogArchiveTest {
   }
 
   @Test
+  void pruneDoesNotListTheArchiveForEachSegment() throws Exception {
+    appendFinalDay(directory, chain);
+    directory.close();
+    var listingCount = new AtomicInteger();
+    ReplicaDirectory reopened =
+        BlockChain.openDirectory(
+            new ForwardingDisk(disk) {
+              @Override
+              public Disk openArchive() {
+                return new ForwardingDisk(disk.openArchive()) {
+                  @Override
+                  public List<String> listFiles() {
+                    listingCount.incrementAndGet();
+                    return super.listFiles();
+                  }
+
+                  @Override
+                  public boolean hasFile(String name) {
+                    return disk.openArchive().hasFile(name);
+                  }
+                };
+              }
+            });
+
+    assertThat(reopened.archiveSegments(Long.MAX_VALUE)).isGreaterThan(2);
+
+    assertThat(listingCount.get()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
   void readingInOrderListsTheArchiveOnce() {
     var listingCount = new AtomicInteger();
     try (var reader =
