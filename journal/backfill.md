@@ -42,7 +42,7 @@ and begin again. Each trial now has a new cluster, and another test runs two in 
 
 ## Cost
 
-A backfilled replica has no snapshots among the old blocks. A replay of those steps starts at its first block, and `trades` reads them on one thread.
+The snapshots among the old blocks need [a pass of their own](bugs/backfilled-replica-lacks-snapshots.md).
 
 ## Measurement
 

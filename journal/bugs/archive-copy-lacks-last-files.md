@@ -8,5 +8,6 @@
   longer files of a history that a restore had replaced. It also made a prune need free space.
 - **Cost:** One small file and two flushes for each prune. The operator deletes the list with its files.
 - **Test:** `LogArchiveTest.copyOfAnArchiveShowsThatItLacksItsLastFiles`, `inspectionOfACopyNamesAnyMissingFile` and `filesOfALongerHistoryNeitherHideNorCauseALoss`. Each failed before its fix.
-- **Still open, without a possible fix:** A copy without the range file of the last prune, and without its last segments, is byte for byte an intact archive of an earlier time or release.
-  `copyOfAnArchiveShowsThatItLacksAWholePrune` is expected to fail.
+- **No fix is possible:** A copy without the range file of the last prune, and without its last segments, is byte for byte an intact archive of an earlier time or release.
+  A file of the earlier prune cannot announce the next one, because that may never come, and a copy that was made before it is complete.
+  `copyOfAnArchiveShowsThatItLacksAWholePrune` makes its copy before the prune. It is expected to fail, and is a row of the fault model.

@@ -9,5 +9,7 @@
 - **Test:** `SegmentReserveTest`: a cut at each page, and no false report after 2,000 power losses. It replaces `ReplicaBackupTest.inspectionFindsACutWithinTheLastSecondBeforeACrash`, which failed before the fix.
 - **No fix:** A segment that 0.4.0 wrote has no reserve, and the cut file is byte for byte that of an earlier crash. So is a file whose last groups are zeroed.
   Only a second flushed write before each vote could record those groups, and the same fault can undo that write.
-  `SegmentReserveTest.inspectionFinds*` are expected to fail.
+  Marks in the reserve, ahead of the next group, were rejected by reasoning: an interrupted flush can zero all that it touches, so a start would take power losses for damage.
+  One directory also cannot show that its replica was not simply a second behind the other four.
+  `SegmentReserveTest.inspectionFinds*` are expected to fail, and are a row of the fault model.
 - **Reproduction:** On real processes, `inspect` reported the cut of the last flush on five of five killed replicas.

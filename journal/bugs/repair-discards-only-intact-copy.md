@@ -6,3 +6,5 @@
 - **Fix:** The replica with the latest damage is repaired first. A replica reports only its highest damaged block, so one with several can still cut a block that others need. The [search of the archives](../archive-backfill.md) then finds it.
 - **Cost:** None.
 - **Test:** `ReplicaScenarioTest.repairCutsNoLogBeforeTheOnlyIntactCopyOfABlock`, which made no progress before the fix.
+- **Two backfills:** A repair can begin while two replicas backfill, and cut the only intact copy of a later block. The search of the archives finds it (`repairBesideTwoBackfillsLosesNoBlock`).
+  Deferring the repair was rejected by reasoning: a backfill of a pruned log can need the snapshot that only the repair gives that replica back.
