@@ -139,6 +139,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`trades --directory` lost its first snapshot to a concurrent `prune`](offline-read-loses-pruned-snapshot.md)
 - [Offline reads loaded a snapshot of a lost history](offline-read-uses-lost-snapshot.md)
 - [One flipped bit in an old block on each of three replicas stopped the venue](old-damage-on-three-replicas-stops-cluster.md)
+- [Two replicas with damage in blocks that were not final stopped the cluster after a power loss](damaged-replicas-count-as-wiped.md)
 - [A snapshot of an earlier restore's first block made its replica exit at each start](old-snapshot-without-steps-stops-replica.md)
 - [One unreachable replica hid that the steps were in no archive](one-replica-down-hides-removed-archive.md)
 - [After an orderly stop under load, no replica knew that the last steps are final](orderly-stop-omits-final-steps.md)
@@ -178,6 +179,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Files without metadata hid the evidence of lost steps](interrupted-backup-reads-as-complete.md)
 - [A lagging peer counted as a complete copy, and lost steps as pruned](lagging-peer-counts-as-complete.md)
 - [A repair discarded the only intact copy of a block](repair-discards-only-intact-copy.md)
+- [A kill at the end of a backfill of a pruned log looked like damage](kill-after-backfill-of-pruned-log.md)
 - [Replacing the replicas dropped every pruned step](replacement-drops-archive.md)
 - [Replacements dropped the steps between an old prune and its snapshot](replacement-drops-steps-after-old-prune.md)
 - [A snapshot of a deep book delayed the feed and FIX for 30 s](snapshot-stalls-feed.md)
@@ -192,6 +194,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A damaged oldest snapshot blocked the backup, and a damaged only one cost the vote](damaged-old-snapshot-blocks-backup.md)
 - [`backup` counted a backfilling directory as empty](backup-counts-backfilling-as-empty.md)
 - [A sequencer that restarts in an overload gets only old snapshots (open)](restart-in-overload-gets-old-snapshots.md)
+- [A backfilled replica had no snapshot among its old steps](backfilled-replica-lacks-snapshots.md)
 
 ## Feed
 
@@ -586,6 +589,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`verify` trusted a member list of any signer](verify-trusts-foreign-member-list.md)
 - [After a return to 0.6.0, a key rotation broke the keys that 0.7.0 had issued](rollback-rotation-breaks-firm-key.md)
 - [A server that was down during `rotate-key` refused its new key](rotated-key-refused-after-downtime.md)
+- [A prune listed the whole archive for each segment](prune-lists-archive-for-each-segment.md)
 
 ## Operations
 
@@ -619,7 +623,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [No alert fires while two replicas' disks hang](alerts-miss-hung-disks.md)
 - [No alert fires while another host's lead blocks all lane clients](alerts-miss-unserved-lanes.md)
 - [A handover to a lagging standby stopped the venue](handover-to-lagging-standby.md)
-- [A quorum with a lagging replica needs links between the replicas (open)](lagging-quorum-needs-peer-links.md)
+- [A quorum with a lagging replica needed links between the replicas](lagging-quorum-needs-peer-links.md)
 - [A running exporter omits an added server](metrics-omit-added-server.md)
 - [A healthy standby fell 100M steps behind](standby-lag-is-not-limited.md)
 - [`status` is healthy while no replica serves recent steps](status-misses-applier-backlog.md)
