@@ -78,6 +78,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.process }} does not vote, because its disk is full."
+      - alert: NovaraKeysUnconfirmed
+        expr: novara_keys_unconfirmed == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.process }} refuses the feed to firms, lanes and gateways until it has the public.keys of `novara key confirm`."
       - alert: NovaraLateResponses
         expr: increase(novara_late_responses_total[5m]) > 0
         labels: {severity: warning}

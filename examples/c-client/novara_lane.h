@@ -464,7 +464,10 @@ static inline enum novara_status novara_poll_response(struct novara_lane *lane,
   uint64_t tag_difference = ((word >> 40) - sequence) & NOVARA_INTERNAL_TAG_MASK;
   bool is_committed = code != NOVARA_BUSY && tag_difference == 0 &&
                       (epoch == lane->epoch ? step <= lane->committed_step : epoch < lane->epoch);
-  if (is_committed) {
+  /* A deposed sequencer of seat 0 can answer there while no seat is active, and then loses. */
+  bool is_of_deposed_seat = is_committed && epoch != 0 && epoch < lane->delivered_epoch &&
+                            novara_internal_is_possible_step(lane, step);
+  if (is_committed && !is_of_deposed_seat) {
     bool is_in_order = epoch == lane->delivered_epoch ? step > lane->delivered_step
                                                       : epoch > lane->delivered_epoch;
     if (!novara_internal_is_result_code(code) || !is_in_order ||
@@ -478,7 +481,8 @@ static inline enum novara_status novara_poll_response(struct novara_lane *lane,
     /* A round that lost, also one of an earlier lap, leaves a response that is not committed. */
     bool is_of_lost_round =
         novara_internal_is_result_code(code) && epoch <= lane->epoch &&
-        (tag_difference == 0 ? step - lane->committed_step < NOVARA_INTERNAL_STEP_RANGE
+        (tag_difference == 0 ? is_of_deposed_seat ||
+                                   step - lane->committed_step < NOVARA_INTERNAL_STEP_RANGE
                              : step >> 63 || novara_internal_is_possible_step(lane, step));
     bool is_unanswered =
         ((word << 24 >> 24 == 0x80 || is_of_lost_round) &&

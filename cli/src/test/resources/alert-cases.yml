@@ -251,3 +251,21 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="NovaraUnservedLanes"}', value: 1}
+
+  - name: the keys are unconfirmed after a restore
+    interval: 5s
+    input_series:
+      - {series: 'novara_active{process="sequencer0"}', values: '1x60'}
+      - {series: 'novara_synced_replicas{process="sequencer0"}', values: '5x60'}
+      - {series: 'novara_active{process="sequencer1"}', values: '0x60'}
+      - {series: 'novara_standby_ready{process="sequencer1"}', values: '1x60'}
+      - {series: 'novara_process_up{process="gateway0"}', values: '1x60'}
+      - {series: 'novara_keys_unconfirmed{process="replica0"}', values: '0x12 1x48'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="NovaraKeysUnconfirmed"}', value: 1}

@@ -16,11 +16,13 @@ int main(int argument_count, char **arguments) {
     struct novara_response response;
     struct novara_event event;
     enum novara_status status = strcmp(line, "offer\n") == 0 ? novara_offer(&lane, &request)
-                                : strcmp(line, "response\n") == 0
+                                : strcmp(line, "event\n") != 0
                                     ? novara_poll_response(&lane, &response)
                                     : novara_poll_event(&lane, &event);
     if (status == NOVARA_OK && strcmp(line, "event\n") == 0) {
       printf("%" PRIu64 ":%" PRIu64 "\n", event.epoch, event.step);
+    } else if (status == NOVARA_OK && strcmp(line, "epoch\n") == 0) {
+      printf("%" PRIu64 "\n", response.epoch);
     } else {
       puts(novara_describe_status(status));
     }

@@ -45,11 +45,12 @@ public record ProcessObservation(
           || snapshot.heartbeat().isRunningInOtherNamespace(System.currentTimeMillis())) {
         ProcessState state =
             snapshot.getValue(Counters.READY) == 1 ? ProcessState.RUNNING : ProcessState.STARTING;
+        // A process in a frozen cgroup has the state of a sleeping one.
+        boolean isPaused =
+            stat.filter(ProcessStat::isPaused).isPresent()
+                || snapshot.heartbeat().isStalled(() -> Counters.read(path).heartbeat());
         return new ProcessObservation(
-            member,
-            host,
-            stat.filter(ProcessStat::isPaused).isPresent() ? ProcessState.PAUSED : state,
-            snapshot.values());
+            member, host, isPaused ? ProcessState.PAUSED : state, snapshot.values());
       }
     } else if (!Files.notExists(path)) {
       throw new NovaraException(

@@ -283,7 +283,8 @@ final class StatusEvaluator {
       problems.add(
           name
               + " did not flush and apply the final steps within the timeout: check its disk, links and CPUs");
-    } else if (process.getCounter(FeedAgents.KEYS_UNCONFIRMED_COUNTER) != 0) {
+    } else if (status.areKeysUnconfirmed()
+        || process.getCounter(FeedAgents.KEYS_UNCONFIRMED_COUNTER) != 0) {
       problems.add(
           name
               + " refuses the keys of firms and lanes until it has the public.keys of `novara key confirm`");

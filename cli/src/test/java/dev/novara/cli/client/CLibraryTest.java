@@ -11,7 +11,10 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.SlotChecksum;
 import dev.novara.protocol.runtime.MappedFile;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
@@ -177,6 +180,34 @@ final class CLibraryTest {
     }
     enqueueRequest(guard, clock);
     assertThat(readEvents()).containsExactly("1:1", "1:2", NOT_READY);
+  }
+
+  @Test
+  void responseOfADeposedSeatAfterOneOfItsSuccessorIsBusy() throws IOException {
+    startEpoch(0, 1);
+    startDriver();
+    var clock = new CachedNanoClock();
+    var guard = new Guard(responder.getControl(), 0, clock, Counters.createInMemory(), null);
+    long ringAddress = responder.mapLane(0) + LaneLayout.getRingOffset(SETTINGS, 0);
+    for (int sequence = 0; sequence < 2; sequence++) {
+      enqueueRequest(guard, clock);
+      long slot = ringAddress + LaneLayout.getSlotOffset(SETTINGS, sequence);
+      long response = LaneLayout.packResponse(2 - sequence, sequence, 1);
+      SharedMemory.DIRECT.putLong(slot + LaneLayout.DETAIL_OFFSET, 0);
+      SharedMemory.DIRECT.putLong(
+          slot + LaneLayout.STEP_OFFSET, SlotChecksum.convertStep(1, response, 0));
+      SharedMemory.DIRECT.putLong(slot + LaneLayout.RESPONSE_OFFSET, response);
+    }
+
+    List<String> answers = new ArrayList<>();
+    while (answers.size() < 2) {
+      clock.update(System.nanoTime());
+      guard.doWork();
+      answers.add(callLibrary("epoch"));
+      answers.remove(NOT_READY);
+    }
+
+    assertThat(answers).containsExactly("2", "0");
   }
 
   @Test

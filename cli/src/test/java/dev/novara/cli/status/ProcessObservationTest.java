@@ -1,5 +1,6 @@
 package dev.novara.cli.status;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cluster.config.ClusterFile;
@@ -9,11 +10,13 @@ import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CounterNames;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ProcessObservationTest {
+  private static final int HEARTBEAT_TIME_OFFSET = 40;
+
   @Test
   void gatewayOnTheWildcardAddressIsStoppedUnlessASequencerHostMayRunIt(@TempDir Path directory)
       throws IOException {
@@ -72,6 +77,24 @@ final class ProcessObservationTest {
   @Test
   void guardIsMarkedIfItsLaneDirectoryIsDeletedOrReplaced(@TempDir Path directory) {
     assertDeletionIsMarked(Role.GUARD, directory);
+  }
+
+  /** A copy of a counters file names a running process, and gets no heartbeats. */
+  @Test
+  void processWithoutHeartbeatsIsPaused(@TempDir Path directory) throws IOException {
+    ClusterConfig config =
+        new LocalClusterOptions(new VenueSettings(1, 4, 1000), CpuLayout.createSleeping())
+            .createConfig(directory.resolve("data"), directory.resolve("memory"));
+    Path runningPath = config.getCountersPath("replica0");
+    Counters.create(runningPath).getCounter(Counters.READY).setRelease(1);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(runningPath)).order(LITTLE_ENDIAN);
+    bytes.putLong(HEARTBEAT_TIME_OFFSET, bytes.getLong(HEARTBEAT_TIME_OFFSET) - 5_000);
+    Files.write(config.getCountersPath("replica1"), bytes.array());
+
+    assertThat(ProcessObservation.read(config, new Member(Role.REPLICA, 0)).state())
+        .isEqualTo(ProcessState.RUNNING);
+    assertThat(ProcessObservation.read(config, new Member(Role.REPLICA, 1)).state())
+        .isEqualTo(ProcessState.PAUSED);
   }
 
   private static void assertDeletionIsMarked(Role role, Path directory) {

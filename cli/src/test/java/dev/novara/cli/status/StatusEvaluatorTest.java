@@ -449,6 +449,20 @@ class StatusEvaluatorTest {
         .containsExactly(4);
   }
 
+  @Test
+  void unconfirmedKeysOfAnotherHostsReplicaAreAProblem() {
+    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
+    var status =
+        new ReplicaStatus(
+            ReplicaState.SYNCED, true, false, 7, 1_000, 1_000, 1_000, 1, 1, 0, 0, true);
+    results.set(4, new StatusResult(4, status, ""));
+
+    assertThat(evaluateStatus().problems())
+        .singleElement()
+        .asString()
+        .startsWith("replica4 refuses the keys");
+  }
+
   private ClusterStatus evaluateStatus() {
     return StatusEvaluator.evaluate(List.copyOf(processes.values()), results);
   }

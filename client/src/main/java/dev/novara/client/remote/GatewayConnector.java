@@ -45,7 +45,7 @@ public final class GatewayConnector {
   }
 
   private final RemoteConfig config;
-  private final SSLContext tlsContext;
+  private final TrustFile trustFile;
   private final List<UncachedResolver> resolvers;
   private int queryGatewayIndex;
 
@@ -55,7 +55,7 @@ public final class GatewayConnector {
         config.gateways().stream()
             .map(address -> new UncachedResolver(address.getHostString()))
             .toList();
-    tlsContext = createContext(config.certificateFile());
+    trustFile = new TrustFile(config.certificateFile());
   }
 
   /** Logs on to a gateway. The connection does not block, and a failure is an IOException. */
@@ -149,9 +149,8 @@ public final class GatewayConnector {
       // A name can have another address by now.
       socket.connect(
           new InetSocketAddress(resolvers.get(gatewayIndex).resolveHost(), address.getPort()));
-      T value =
-          exchange.run(
-              socket, logOn(TlsStream.runHandshake(socket, createEngine(tlsContext, address))));
+      SSLEngine engine = createEngine(trustFile.reloadContext(), address);
+      T value = exchange.run(socket, logOn(TlsStream.runHandshake(socket, engine)));
       success.complete(result.complete(value));
     } finally {
       success.complete(false);

@@ -1,7 +1,16 @@
 package dev.novara.client.remote;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -17,7 +26,11 @@ final class UncachedResolver {
     this.host = host;
   }
 
-  InetAddress resolveHost() throws UnknownHostException {
+  InetAddress resolveHost() throws IOException {
+    String hostsFile = System.getProperty("jdk.net.hosts.file");
+    if (hostsFile != null) {
+      return findInHostsFile(Path.of(hostsFile));
+    }
     try {
       // The zone of an IPv6 literal is case-sensitive.
       return InetAddress.getByName(host.contains(":") ? host : createNextSpelling());
@@ -26,7 +39,25 @@ final class UncachedResolver {
     }
   }
 
-  /** The resolver of {@code jdk.net.hosts.file} is case-sensitive, and so remains cached. */
+  /**
+   * Reads the file that replaces the JVM's resolver, whose own reader is case-sensitive. Each line
+   * has an address and its names, and IPv4 is preferred, as {@link InetAddress} specifies.
+   */
+  private InetAddress findInHostsFile(Path path) throws IOException {
+    List<InetAddress> addresses = new ArrayList<>();
+    for (String line :
+        Files.exists(path) ? Files.readAllLines(path, ISO_8859_1) : List.<String>of()) {
+      List<String> fields = List.of(line.replaceFirst("#.*", "").strip().split("\\s+", -1));
+      if (fields.stream().skip(1).anyMatch(host::equalsIgnoreCase)) {
+        addresses.add(InetAddress.getByName(fields.getFirst()));
+      }
+    }
+    boolean prefersIpv6 = Boolean.getBoolean("java.net.preferIPv6Addresses");
+    addresses.sort(Comparator.comparing(address -> address instanceof Inet6Address != prefersIpv6));
+    return addresses.isEmpty() ? resolveExactSpelling() : addresses.getFirst();
+  }
+
+  /** A program's own resolver can be case-sensitive, and so remains cached. */
   private InetAddress resolveExactSpelling() throws UnknownHostException {
     try {
       return InetAddress.getByName(host);

@@ -7,6 +7,7 @@ import dev.novara.protocol.runtime.PasswordFile;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -49,6 +50,15 @@ public final class Passwords {
   /** Returns the passwords of the drop copies, which permit no trading. */
   public Passwords selectDropCopies() {
     return new Passwords(directory, ".drop-copy-password", undecodableFiles);
+  }
+
+  /** Returns false if the directory is missing, or has no firm's password file. */
+  boolean hasAnyFile() throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "firm*" + suffix)) {
+      return files.iterator().hasNext();
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /** Gives {@code firm} a random password, unless it has a password file. */

@@ -20,14 +20,15 @@ public record SharedFiles(Path certificateFile, SSLContext tlsContext, Passwords
   public static SharedFiles load(ClusterConfig config, int gatewayIndex) throws IOException {
     ClusterConfig.Gateway own = config.gateways().get(gatewayIndex);
     boolean hasOwnFiles =
-        gatewayIndex > 0 && Files.isDirectory(own.directory().resolve("passwords"));
+        !own.directory().equals(config.gateways().getFirst().directory())
+            && Files.isDirectory(own.directory().resolve("passwords"));
     ClusterConfig.Gateway first = hasOwnFiles ? own : config.gateways().getFirst();
     Path directory = first.directory();
     Path certificateFile = directory.resolve("tls.crt");
     Path passwordDirectory = directory.resolve("passwords");
     var passwords = new Passwords(passwordDirectory);
     boolean isCopy = !own.host().equals(first.host());
-    if (isCopy && (Files.notExists(certificateFile) || Files.notExists(passwordDirectory))) {
+    if (isCopy && (Files.notExists(certificateFile) || !passwords.hasAnyFile())) {
       throw new NovaraException(
           "copy tls.crt, tls.key and passwords from %s on %s, where gateway 0 creates them"
               .formatted(directory, first.host()));

@@ -15,12 +15,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class GatewayConnectorTest {
   @Test
@@ -39,6 +43,31 @@ final class GatewayConnectorTest {
       var config = new RemoteConfig(addresses, directory.resolve("tls.crt"), 1, "password");
 
       assertThat(new GatewayConnector(config).queryOrders(0, 1).step()).isEqualTo(7);
+      server.get().close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nextConnectionUsesTheLastValidTrustFile(boolean isAppended, @TempDir Path directory)
+      throws Exception {
+    Path oldDirectory = Files.createDirectory(directory.resolve("old"));
+    SSLContext oldContext = TlsFiles.loadContext(oldDirectory, "127.0.0.1");
+    SSLContext newContext = TlsFiles.loadContext(directory, "127.0.0.1");
+    SSLEngine engine = (isAppended ? newContext : oldContext).createSSLEngine();
+    engine.setUseClientMode(false);
+    Path trustFile = oldDirectory.resolve("tls.crt");
+    var anyPort = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+    try (var executor = Executors.newSingleThreadExecutor();
+        var gateway = ServerSocketChannel.open().bind(anyPort)) {
+      var server = executor.submit(() -> answerQuery(gateway, engine));
+      var addresses = List.of((InetSocketAddress) gateway.getLocalAddress());
+      var connector = new GatewayConnector(new RemoteConfig(addresses, trustFile, 1, "password"));
+      String bothCertificates =
+          Files.readString(trustFile) + Files.readString(directory.resolve("tls.crt"));
+      Files.writeString(trustFile, isAppended ? bothCertificates : "");
+
+      assertThat(connector.queryOrders(0, 1).step()).isEqualTo(7);
       server.get().close();
     }
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.client.RemoteConfig;
 import dev.novara.client.remote.GatewayConnector;
 import dev.novara.gateway.transport.TlsFiles;
-import dev.novara.protocol.ExpectedToFail;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,15 +33,6 @@ final class MovedGatewayNameTest {
   }
 
   @Test
-  void aCaseSensitiveResolverStillFindsTheName(@TempDir Path directory) throws Exception {
-    assertThat(runClient(directory, "-Djdk.net.hosts.file=" + directory.resolve("hosts")))
-        .matches("connected to 127.0.0.1 connected to 127.0.0.[12]");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the exact name resolves, and InetAddress caches that answer for 30 s",
-      failure = "but was: .*connected to 127.0.0.1 connected to 127.0.0.1")
   void aCaseSensitiveResolverGivesTheNewAddress(@TempDir Path directory) throws Exception {
     assertThat(runClient(directory, "-Djdk.net.hosts.file=" + directory.resolve("hosts")))
         .isEqualTo("connected to 127.0.0.1 connected to 127.0.0.2");

@@ -21,10 +21,11 @@ final class SharedFilesTest {
   private ClusterConfig config;
   private Path passwordDirectory;
   private Path keyFile;
+  private Path file;
 
   @BeforeEach
   void createFiles(@TempDir Path directory) throws IOException {
-    Path file = directory.resolve("cluster.toml");
+    file = directory.resolve("cluster.toml");
     runNovara(
             "init",
             "--sleep",
@@ -71,5 +72,25 @@ final class SharedFilesTest {
     Files.move(passwordDirectory, passwordDirectory.resolveSibling("moved"));
     assertThatThrownBy(() -> SharedFiles.load(config, 1))
         .hasMessageContaining("copy tls.crt, tls.key and passwords");
+  }
+
+  @Test
+  void anotherHostDoesNotStartWithAnEmptyPasswordDirectory() throws IOException {
+    Files.delete(passwordDirectory.resolve("firm1.password"));
+    assertThatThrownBy(() -> SharedFiles.load(config, 1))
+        .hasMessageContaining("copy tls.crt, tls.key and passwords");
+  }
+
+  @Test
+  void anotherHostWithTheDirectoryOfGateway0CreatesNoPassword() throws IOException {
+    Files.writeString(file, Files.readString(file).replace("gateway1\"", "gateway0\""));
+    ClusterConfig sameDirectoryConfig = ClusterFile.read(file);
+    assertThat(sameDirectoryConfig.gateways().get(1).directory()).isEqualTo(keyFile.getParent());
+    Path password = passwordDirectory.resolve("firm1.password");
+    Files.move(password, password.resolveSibling("firm3.password"));
+
+    SharedFiles.load(sameDirectoryConfig, 1);
+
+    assertThat(password).doesNotExist();
   }
 }

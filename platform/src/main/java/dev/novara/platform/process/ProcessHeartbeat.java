@@ -8,9 +8,11 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
- * Shows that a process runs to a reader in another PID namespace, where its id means nothing.
+ * Shows that a process runs where its id does not: to a reader in another PID namespace, and while
+ * its cgroup may be frozen.
  *
  * @param namespaceId the inode of the writer's PID namespace, at offset 0
  * @param timeMillis the UTC time of the last heartbeat, which no time namespace shifts, at offset 8
@@ -24,6 +26,21 @@ public record ProcessHeartbeat(long namespaceId, long timeMillis) {
   /** Returns whether the writer is outside this PID namespace, and neither paused nor exited. */
   public boolean isRunningInOtherNamespace(long nowMillis) {
     return Math.abs(nowMillis - timeMillis) <= TIMEOUT_MILLIS && namespaceId != readNamespaceId();
+  }
+
+  /**
+   * Returns whether the writer has stopped. If this heartbeat is not recent, it calls {@code
+   * nextHeartbeat} for up to three intervals, because the clock can have been set.
+   */
+  public boolean isStalled(Supplier<ProcessHeartbeat> nextHeartbeat) {
+    if (timeMillis == 0 || Math.abs(System.currentTimeMillis() - timeMillis) <= TIMEOUT_MILLIS) {
+      return false;
+    }
+    long deadlineNanos = System.nanoTime() + 3 * INTERVAL_NANOS;
+    while (System.nanoTime() - deadlineNanos < 0 && nextHeartbeat.get().equals(this)) {
+      LockSupport.parkNanos(INTERVAL_NANOS / 4);
+    }
+    return nextHeartbeat.get().equals(this);
   }
 
   static ProcessHeartbeat readFrom(MemorySegment segment) {

@@ -487,11 +487,8 @@ public final class RequestChannel {
     if (isBusy
         ? !checker.isUnanswered(sequence, slot, timestamps[(int) sequence & indexMask], response)
         : !checker.isNextResponse(response, step)) {
-      // The next client then finds the damage when it opens the lane.
-      memory.putLong(slot + STEP_OFFSET, 0);
-      throw new NovaraException(
-          "the lane's request file was damaged, so the first responses are unknown: open the client"
-              + " again with a feed, which reads them from the log");
+      requireDeposedSeat(sequence, response, step);
+      isBusy = true;
     }
     if (isBusy) {
       end = skipBusyRequests(end, maxEnd);
@@ -503,6 +500,21 @@ public final class RequestChannel {
       checker.recordDelivery(response, step);
     }
     deliveredEnd = end;
+  }
+
+  /** Throws unless a round that lost its lanes has written the unexpected {@code response}. */
+  private void requireDeposedSeat(long sequence, long response, long step) {
+    long slot = getSlotAddress(sequence);
+    boolean isDeposed =
+        isResponseTo(sequence, response)
+            && checker.isOfDeposedSeat(slot, getEnqueueNanos(sequence), response, step);
+    if (!isDeposed) {
+      // The next client then finds the damage when it opens the lane.
+      memory.putLong(slot + STEP_OFFSET, 0);
+      throw new NovaraException(
+          "the lane's request file was damaged, so the first responses are unknown: open the client"
+              + " again with a feed, which reads them from the log");
+    }
   }
 
   /** Returns the first sequence from {@code sequence} on that may be undecided or have a result. */

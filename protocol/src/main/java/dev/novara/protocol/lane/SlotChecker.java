@@ -48,6 +48,20 @@ final class SlotChecker {
         && ResultCode.isValid(LaneLayout.getResponseCode(response));
   }
 
+  /**
+   * Returns true for an intact response of an epoch before that of the last delivered one. Without
+   * an active sequencer a client uses the ring of seat 0, whose deposed sequencer can still answer
+   * there in a round that it loses.
+   */
+  boolean isOfDeposedSeat(long slot, long timestamp, long response, long step) {
+    return LaneLayout.getResponseEpoch(response) < deliveredEpoch
+        && LaneLayout.getResponseEpoch(response) > 0
+        && ResultCode.isValid(LaneLayout.getResponseCode(response))
+        && step > 0
+        && isPossibleStep(step)
+        && isIntact(memory, slot, timestamp);
+  }
+
   /** Returns the step of {@code response}, which was just read from {@code slot}. */
   long readStep(long slot, long response) {
     long detail = memory.getLongAcquire(slot + LaneLayout.DETAIL_OFFSET);

@@ -25,6 +25,7 @@ import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.NoOpIdleStrategy;
 import org.agrona.concurrent.SleepingIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
+import org.agrona.concurrent.status.AtomicCounter;
 
 /** The agents of a replica that read final blocks: the applier, the feed server and its workers. */
 public final class FeedAgents implements AutoCloseable {
@@ -58,15 +59,19 @@ public final class FeedAgents implements AutoCloseable {
     this.network = network;
     snapshotChunkIntervalNanos = settings.snapshotChunkIntervalNanos();
     applier = new Applier(settings, venue, replicaIndex, directory, clock, counters);
-    queries = new QueryService(directory, voter, applier, signer, network::getMemberState, clock);
-    var keyChecker =
-        new KeyChecker(
-            directory.getLog(),
+    AtomicCounter keysUnconfirmed = counters.getCounter(KEYS_UNCONFIRMED_COUNTER);
+    queries =
+        new QueryService(
+            directory,
             voter,
             applier,
-            revocationLoader,
-            clock,
-            counters.getCounter(KEYS_UNCONFIRMED_COUNTER));
+            signer,
+            network::getMemberState,
+            () -> keysUnconfirmed.get() != 0,
+            clock);
+    var keyChecker =
+        new KeyChecker(
+            directory.getLog(), voter, applier, revocationLoader, clock, keysUnconfirmed);
     var archivePermit = new Semaphore(1);
     for (int index = 0; index < settings.replaySlotCount(); index++) {
       replayers.add(

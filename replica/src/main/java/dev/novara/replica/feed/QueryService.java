@@ -36,6 +36,7 @@ import dev.novara.replica.storage.log.LogDamageException;
 import dev.novara.replica.storage.log.LogReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.agrona.concurrent.Agent;
@@ -57,6 +58,7 @@ final class QueryService implements Agent, AutoCloseable {
   private final Applier applier;
   private final VoteSigner signer;
   private final Supplier<MemberState> members;
+  private final BooleanSupplier areKeysUnconfirmed;
   private final QueryQueue diskQueries;
   private final QueryQueue archiveQueries;
   private final BlockSource logSource;
@@ -73,7 +75,9 @@ final class QueryService implements Agent, AutoCloseable {
       Applier applier,
       VoteSigner signer,
       Supplier<MemberState> members,
+      BooleanSupplier areKeysUnconfirmed,
       NanoClock clock) {
+    this.areKeysUnconfirmed = areKeysUnconfirmed;
     this.members = members;
     this.directory = directory;
     this.voter = voter;
@@ -273,7 +277,8 @@ final class QueryService implements Agent, AutoCloseable {
         log.getFirstBlockIndex(),
         log.getFinalBlockIndex(),
         snapshot.lastStep(),
-        snapshot.blockIndex());
+        snapshot.blockIndex(),
+        areKeysUnconfirmed.getAsBoolean());
   }
 
   private byte[] encodeDepth(int levelCount, int afterBidPrice, int afterAskPrice) {

@@ -160,6 +160,19 @@ class KeyRevocationTest extends FeedFixture {
         .hasMessageContaining("revoked");
   }
 
+  @Test
+  void statusOfAReplicaShowsThatItsKeysAreUnconfirmed() {
+    replicas.forEach(replica -> replica.promisedEpoch = Incarnations.getInitialPromise(1) + 1);
+    replicas.getFirst().areKeysConfirmed = false;
+    log.addRestingOrders(1, 3);
+    applyLog();
+
+    assertThat(openQueries(Principal.OPERATOR).getStatuses())
+        .filteredOn(result -> result.status().areKeysUnconfirmed())
+        .extracting(result -> result.replicaIndex())
+        .containsExactly(0);
+  }
+
   private void assertKeyIsRefused(Principal holder) {
     assertThatThrownBy(() -> openQueries(holder).getOpenOrders(1, 0, 0))
         .hasMessageContaining("revoked");

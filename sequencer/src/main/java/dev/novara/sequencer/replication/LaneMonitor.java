@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.status.AtomicCounter;
+import org.jspecify.annotations.Nullable;
 
 /** Observes the lanes of the active sequencer, to tell why the venue applies nothing. */
 public final class LaneMonitor {
@@ -25,6 +26,7 @@ public final class LaneMonitor {
   private final LongUnaryOperator requestCount;
   private final LongPredicate isCutoffCurrent;
   private final long finalityBoundNanos;
+  private @Nullable TimelyRequestCounter tailSampler;
   private long finalStep;
   private long finalNanos;
   private long cutoffNanos;
@@ -51,6 +53,12 @@ public final class LaneMonitor {
     this.finalityBoundNanos = finalityBoundNanos;
   }
 
+  LaneMonitor(
+      TimelyRequestCounter requests, LongPredicate isCutoffCurrent, long finalityBoundNanos) {
+    this(requests::readCount, isCutoffCurrent, finalityBoundNanos);
+    tailSampler = requests;
+  }
+
   /**
    * Returns a monitor of a lane directory, and of the round thread that writes {@code counters}.
    */
@@ -67,11 +75,18 @@ public final class LaneMonitor {
             laneAddresses,
             lane -> requestCounters[lane].get());
     return new LaneMonitor(
-        requests::readCount,
+        requests,
         nanos ->
             Math.abs(nanos - DecisionWord.getLatestCutoffNanos(control.readNotification(), nanos))
                 <= maxAgeNanos,
         control.getSettings().finalityBoundNanos());
+  }
+
+  /** Call it in each duty cycle, so that a request's timestamp is judged soon after its enqueue. */
+  void sampleTails(long lastStep, long nowNanos) {
+    if (tailSampler != null) {
+      tailSampler.sampleTails(lastStep, nowNanos);
+    }
   }
 
   /** While steps become final, it reads no cache line of the round thread. */

@@ -154,6 +154,7 @@ public final class ReplicationAgent implements Agent {
     int workCount = network.poll(endpoint, 0);
     long nowNanos = clock.nanoTime();
     cycleNanos = nowNanos;
+    laneMonitor.sampleTails(log.getTail().getLastStep(), nowNanos);
     boolean isSampleDue = nowNanos - nextSampleNanos >= 0;
     if (isSampleDue) {
       nextSampleNanos = nowNanos + settings.getHeartbeatIntervalNanos();

@@ -3,12 +3,12 @@ package dev.novara.sequencer.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.consensus.codec.Stall;
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import java.lang.foreign.Arena;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,13 +71,27 @@ final class LaneMonitorTest {
   @ParameterizedTest
   @CsvSource({
     "0, REQUESTS",
-    "-100, REQUESTS",
-    "-101, NONE",
-    "101, NONE",
-    "-5000, NONE",
-    "5000, NONE"
+    "-5, REQUESTS",
+    "-6, NONE",
+    "6, NONE",
+    "-50000, NONE",
+    "-101000, NONE",
+    "101000, NONE",
+    "-5000000, NONE",
+    "5000000, NONE"
   })
-  void refusedRequestsWithFalseTimestampsAreNoStall(long errorMillis, Stall expectedStall) {
+  void refusedRequestsWithFalseTimestampsAreNoStall(long errorMicros, Stall expectedStall) {
+    assertThat(sendRefusedRequests(errorMicros, 0, 30)).isEqualTo(expectedStall);
+  }
+
+  @Test
+  void refusedRequestsAreAStallIfOnlySomeAreSeenWithinTheBound() {
+    assertThat(sendRefusedRequests(0, 20_000, 60)).isEqualTo(Stall.REQUESTS);
+  }
+
+  /** The monitor's duty cycle follows each request after a random time up to maxDelayNanos. */
+  private Stall sendRefusedRequests(long errorMicros, int maxDelayNanos, int requestLimit) {
+    var random = new Random(1);
     var settings = new LaneSettings(new VenueSettings(2, 2, 10), 2, 5_000, 10_000_000, 4);
     try (Arena arena = Arena.ofConfined()) {
       SharedMemory memory = SharedMemory.DIRECT;
@@ -85,26 +99,19 @@ final class LaneMonitorTest {
       var requests =
           new TimelyRequestCounter(
               settings, memory, addresses, lane -> lane == 1 ? requestCount : 0);
-      var laneMonitor = new LaneMonitor(requests::readCount, _ -> true, 0);
+      var laneMonitor = new LaneMonitor(requests, _ -> true, 0);
       Stall stall = Stall.NULL_VAL;
-      for (int count = 0; count < 30; count++) {
+      for (int count = 0; count < requestLimit; count++) {
         nowNanos += SAMPLE_NANOS;
         long slotOffset = LaneLayout.getSlotOffset(settings, requestCount++);
         long slot = addresses[1] + LaneLayout.getRingOffset(settings, 1) + slotOffset;
-        memory.putLong(slot + LaneLayout.TIMESTAMP_OFFSET, nowNanos + errorMillis * 1_000_000);
+        memory.putLong(slot + LaneLayout.TIMESTAMP_OFFSET, nowNanos + errorMicros * 1_000);
         memory.putLong(addresses[1] + LaneLayout.getTailOffset(1), requestCount);
+        laneMonitor.sampleTails(lastStep, nowNanos + random.nextInt(maxDelayNanos + 1));
         stall = laneMonitor.findStall(true, lastStep, finalStep, nowNanos);
       }
-      assertThat(stall).isEqualTo(expectedStall);
+      return stall;
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the samples equal those of a request that was published at its timestamp",
-      failure = "expected: NONE but was: REQUESTS")
-  void timestampsThatAreWrongByLessThanASampleIntervalAreNoStall() {
-    refusedRequestsWithFalseTimestampsAreNoStall(-50, Stall.NONE);
   }
 
   private Stall runSamples(int sampleCount, int requestsPerSample) {
