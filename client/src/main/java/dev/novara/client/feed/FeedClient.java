@@ -15,6 +15,7 @@ import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +51,7 @@ public final class FeedClient implements AutoCloseable {
   private static final FeedRequest PROBE = new FeedRequest(FeedRequest.STATUS, 0, -1, 0, 0);
 
   private static final int PROBES_PER_TIMEOUT = 4;
+  private static final int LONG_STEP_MESSAGE_COUNT = 8;
 
   private final Network network;
   private final NanoClock clock;
@@ -87,6 +89,9 @@ public final class FeedClient implements AutoCloseable {
   private long probeFinalStep;
 
   private long roundTripNanos;
+
+  /** The count of this connection's last RECORDS messages that have completed no step. */
+  private long sameStepMessageCount;
 
   /** Whether this request has had a FINALITY. */
   private boolean isRequestAnswered;
@@ -234,6 +239,26 @@ public final class FeedClient implements AutoCloseable {
     if (connection != null) {
       switchReplica("the replica is behind", false);
     }
+  }
+
+  /** As {@link #leaveReplica}, but continues on the replica with {@code nextReplicaIndex}. */
+  public void moveToReplica(int nextReplicaIndex) {
+    Objects.checkIndex(nextReplicaIndex, feedAddresses.size());
+    leaveReplica();
+    replicaIndex = nextReplicaIndex;
+  }
+
+  /** Returns the index of the connected replica, or -1. */
+  public int getReplicaIndex() {
+    return connectTask == null && isConnected ? replicaIndex : -1;
+  }
+
+  /**
+   * Returns whether the replica is passing a long step, such as a close, which need have no record
+   * for this client. Another replica may already have overwritten that step's start.
+   */
+  public boolean isInLongStep() {
+    return sameStepMessageCount >= LONG_STEP_MESSAGE_COUNT;
   }
 
   public boolean isSubscribed() {
@@ -459,6 +484,7 @@ public final class FeedClient implements AutoCloseable {
     }
     connection = null;
     isConnected = false;
+    sameStepMessageCount = 0;
     delayMonitor.resetProbes();
     liveFinalStep = -1;
   }
@@ -547,7 +573,10 @@ public final class FeedClient implements AutoCloseable {
           && monitor.isSlow(takeElapsedNanos(), getCompleteStep(), replicaFinalStep)) {
         switchReplica("the records arrive too slowly", false);
       } else {
+        long previousStep = getCompleteStep();
         decoder.deliverRecords(buffer, offset, length);
+        sameStepMessageCount =
+            isConnected && getCompleteStep() == previousStep ? sameStepMessageCount + 1 : 0;
       }
     }
   }

@@ -208,6 +208,12 @@ public final class Applier implements Agent, SnapshotSource, ApplierReport, Auto
       } else if (isFarBehind()) {
         follower.applyBlock(null);
         restartRecords();
+      } else if (follower.hasClose()) {
+        // Its events can lap every lane's ring, whose clients then subscribe.
+        while (!deferredBlocks.isEmpty()) {
+          deferredBlocks.recordOldestBlock();
+        }
+        follower.recordBlock();
       } else {
         deferredBlocks.applyBlock(follower);
       }

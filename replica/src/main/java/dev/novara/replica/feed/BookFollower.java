@@ -1,6 +1,8 @@
 package dev.novara.replica.feed;
 
+import dev.novara.book.BatchListener;
 import dev.novara.book.OrderBook;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -32,6 +34,7 @@ final class BookFollower implements AutoCloseable {
   private final ChainCursor cursor = new ChainCursor();
   private final RecordWriter writer;
   private final ResultRecorder recorder;
+  private final BatchListener partPublisher = new PartPublisher();
   private BlockHeader block = new BlockHeader();
   private StepBatch steps = new StepBatch(0);
   private int nextStepIndex;
@@ -171,11 +174,27 @@ final class BookFollower implements AutoCloseable {
     nextStepIndex = steps.getCount();
   }
 
-  /** Applies and records the whole block, which may hold more records than the ring. */
+  /**
+   * Applies and records the whole block, which may hold more records than the ring. It publishes
+   * each part of a long step, so that subscribers can read it before it is overwritten.
+   */
   void recordBlock() {
     decoder.decodeTimes(block, steps);
-    applyBlock(writer);
+    recorder.reset(writer);
+    book.applyInBatches(steps, partPublisher);
+    nextStepIndex = steps.getCount();
     publishRecords();
+  }
+
+  /** Returns whether the block that was read last has a close. */
+  boolean hasClose() {
+    for (int index = 0; index < steps.getCount(); index++) {
+      if (steps.getType(index) == OrderType.CONTROL
+          && steps.getPrice(index) == ControlKind.CLOSE.getCode()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Applies the whole block, and passes its results to {@code sink} if there is one. */
@@ -231,5 +250,18 @@ final class BookFollower implements AutoCloseable {
     reader.close();
     archiveReader.close();
     book.close();
+  }
+
+  private final class PartPublisher implements BatchListener {
+    @Override
+    public void onBatch(int firstIndex, int stepCount) {
+      recorder.onBatch(firstIndex, stepCount);
+    }
+
+    @Override
+    public void onResume(int index) {
+      recorder.onResume(index);
+      publishRecords();
+    }
   }
 }

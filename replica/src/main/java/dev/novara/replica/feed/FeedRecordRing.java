@@ -1,8 +1,11 @@
 package dev.novara.replica.feed;
 
+import static dev.novara.protocol.feed.FeedRecord.DETAIL_WORD;
+import static dev.novara.protocol.feed.FeedRecord.HEADER_WORD;
 import static dev.novara.protocol.feed.FeedRecord.STEP_WORD;
 
 import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.feed.RecordChunks;
 import dev.novara.protocol.runtime.HugePages;
 import java.lang.invoke.VarHandle;
 import java.util.Objects;
@@ -15,11 +18,14 @@ import org.agrona.UnsafeApi;
  * copies records, then asks {@link #isIntact} whether they were overwritten meanwhile. A position
  * counts records and never repeats. The memory is off the heap, so that no collection copies it.
  */
-final class FeedRecordRing implements AutoCloseable {
+class FeedRecordRing implements AutoCloseable {
   static final long NOT_FOUND = -1;
 
   /** A record, and a copy of its header word in a dense array. */
   private static final int SLOT_BYTES = FeedRecord.BYTES + Long.BYTES;
+
+  /** It follows each record index of the marker's step, none of whose records the run has. */
+  private static final long MARKER_RECORD_INDEX = 1L << 62;
 
   private final int capacity;
   private final long allocationAddress;
@@ -73,7 +79,7 @@ final class FeedRecordRing implements AutoCloseable {
     writePosition++;
     writeLimit = writePosition;
     oldestPosition = writePosition;
-    append(firstStep - 1, -1L, 0, 0, 0, 0, 0, 0);
+    append(firstStep - 1, -1L, 0, 0, 0, MARKER_RECORD_INDEX, 0, 0);
     publish(firstStep - 1);
   }
 
@@ -151,28 +157,32 @@ final class FeedRecordRing implements AutoCloseable {
   }
 
   /**
-   * Returns the position of the first record of {@code step}, the end position if the step is yet
-   * to come, or {@link #NOT_FOUND}. The ring must have been started.
+   * Returns the position of the first record at or after {@code recordIndex} of {@code step}, the
+   * end position if that is yet to come, or {@link #NOT_FOUND}. The ring must have been started.
+   *
+   * @param stepIndex see {@link RecordChunks#getPositionIndex}
    */
-  long findPosition(long step) {
+  long findPosition(long step, long recordIndex, int stepIndex) {
     long low = oldestPosition;
-    long high = endPosition - 1;
-    if (high < low) {
-      return NOT_FOUND;
-    }
-    if (getWord(high, STEP_WORD) < step) {
-      return isIntact(high) ? high + 1 : NOT_FOUND;
-    }
+    long high = endPosition;
     while (low < high) {
       long middle = (low + high) >>> 1;
-      if (getWord(middle, STEP_WORD) < step) {
+      long middleStep = getWord(middle, STEP_WORD);
+      if (middleStep < step
+          || (middleStep == step && getRecordIndex(middle, stepIndex) < recordIndex)) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    // Only the record before it shows that no chunk or record of the step was overwritten.
-    return getWord(low, STEP_WORD) == step && isIntact(low - 1) ? low : NOT_FOUND;
+    // Only the record before it shows that no later one was overwritten.
+    return isIntact(low - 1) ? low : NOT_FOUND;
+  }
+
+  /** See {@link RecordChunks#getPositionIndex}. */
+  long getRecordIndex(long position, int stepIndex) {
+    return RecordChunks.getPositionIndex(
+        getWord(position, HEADER_WORD), getWord(position, DETAIL_WORD), stepIndex);
   }
 
   /** Frees the memory. No thread may use the ring afterwards. */

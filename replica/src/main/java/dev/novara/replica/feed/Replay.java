@@ -17,14 +17,23 @@ final class Replay {
   /** Written by the replayer, while its read of the archive waits for another replayer's. */
   volatile boolean isAwaitingArchive;
 
-  /** Written by the server: the position of the fastest subscriber, which sets the pace. */
+  /** Written by the server: the position that sets the pace. */
   volatile long readPosition;
 
   // Only the server's thread uses the remaining fields.
   final long startNanos;
-  long sliceEndNanos;
+  long startUpNanos;
   boolean isSliceStarted;
   boolean hasSubscriber = true;
+
+  /** Whether a subscriber no longer waits for the records before its position to pass. */
+  boolean hasReachedSubscriber;
+
+  /** The position of the fastest subscriber so far. */
+  long maxPosition;
+
+  /** The position of the slowest subscriber that holds the replay in this duty cycle. */
+  long holdPosition = Long.MAX_VALUE;
 
   Replay(long firstStep, FeedRecordRing ring, long startNanos) {
     this.firstStep = firstStep;

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Gives each subscription a ring: the live one if that holds its next step, or else a replay's.
  * Subscriptions at nearby steps share a replay, which runs at the pace of the fastest. When slots
  * are short, the longest waiter goes first, and replays take turns.
+ *
+ * <p>A long step, such as a close, has each firm's records in one run, so the fastest subscriber is
+ * one that has nothing to read. A replay then waits for the others, for one time slice each.
  */
 @SuppressWarnings("ReferenceEquality") // Each replay is one object.
 final class ReplayScheduler {
@@ -19,6 +22,7 @@ final class ReplayScheduler {
   private final FeedRecordRing liveRing;
   private final List<Replayer> replayers;
   private final AtomicCounter replayCount;
+  private long previousCycleNanos;
 
   ReplayScheduler(
       FeedSettings settings,
@@ -48,6 +52,7 @@ final class ReplayScheduler {
         longestWaiter = subscription;
       }
     }
+    previousCycleNanos = nowNanos;
     applier.setHasSubscribers(hasReader);
     applier.setHasGateway(hasGateway);
     Replayer available = stopUnusedReplays(nowNanos);
@@ -84,10 +89,26 @@ final class ReplayScheduler {
       return false;
     }
     replay.hasSubscriber = true;
-    if (subscription.isAttached() && subscription.getPosition() > replay.readPosition) {
-      replay.readPosition = subscription.getPosition();
+    if (subscription.isAttached()) {
+      recordPosition(replay, subscription, nowNanos - previousCycleNanos);
     }
     return true;
+  }
+
+  private void recordPosition(Replay replay, Subscription subscription, long elapsedNanos) {
+    long position = subscription.getPosition();
+    replay.hasReachedSubscriber |= !subscription.isAwaitingPosition();
+    replay.maxPosition = Math.max(replay.maxPosition, position);
+    // The replayer writes up to half a ring ahead of its read position.
+    if (replay.ring.getEndPosition() - position > replay.ring.getCapacity() / 4
+        && subscription.tryHoldReplay(replay.ring, getSliceNanos(replay), elapsedNanos)) {
+      replay.holdPosition = Math.min(replay.holdPosition, position);
+    }
+  }
+
+  /** A slice is at least as long as its start-up, so half of a slot's time is useful. */
+  private long getSliceNanos(Replay replay) {
+    return Math.max(settings.replaySliceNanos(), replay.startUpNanos);
   }
 
   private @Nullable Replay joinReplay(Subscription subscription) {
@@ -129,16 +150,16 @@ final class ReplayScheduler {
         continue;
       }
       replay.hasSubscriber = false;
+      replay.readPosition = Math.min(replay.maxPosition, replay.holdPosition);
+      replay.holdPosition = Long.MAX_VALUE;
       replayer.getSignal().signal();
-      if (replay.isDelivering && !replay.isSliceStarted) {
-        // A slice is at least as long as its start-up, so half of a slot's time is useful.
+      if (replay.hasReachedSubscriber && !replay.isSliceStarted) {
         replay.isSliceStarted = true;
-        replay.sliceEndNanos =
-            nowNanos + Math.max(settings.replaySliceNanos(), nowNanos - replay.startNanos);
+        replay.startUpNanos = nowNanos - replay.startNanos;
       }
       boolean isSliceEnded =
           replay.isSliceStarted
-              ? nowNanos - replay.sliceEndNanos >= 0
+              ? nowNanos - replay.startNanos >= replay.startUpNanos + getSliceNanos(replay)
               : replay.isAwaitingArchive
                   && nowNanos - replay.startNanos >= settings.replaySliceNanos();
       if (available == null && isSliceEnded && !replayer.isReadingArchive()) {

@@ -2,8 +2,6 @@ package dev.novara.replica.feed;
 
 import static dev.novara.protocol.feed.FeedMessages.RECORDS_OFFSET;
 import static dev.novara.protocol.feed.FeedMessages.STEP_OFFSET;
-import static dev.novara.protocol.feed.FeedRecord.DETAIL_WORD;
-import static dev.novara.protocol.feed.FeedRecord.HEADER_WORD;
 import static dev.novara.protocol.feed.FeedRecord.STEP_WORD;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -36,6 +34,7 @@ final class Subscription {
   private final RecordRedactor redactor;
   private final int requestId;
   private final FeedFilter filter;
+  private final int stepIndex;
   private final boolean isOfGateway;
   private final long heartbeatIntervalNanos;
   private @Nullable FillSearch search;
@@ -49,6 +48,12 @@ final class Subscription {
   private boolean hasBacklog;
   private long position;
   private long detachedNanos;
+
+  /** Whether the ring has had a record at or after the position since the last attachment. */
+  private boolean hasReachedPosition;
+
+  /** How long its replay has waited for it. */
+  private long holdNanos;
 
   /** The next step when a replay was preempted before it had reached that step, or 0. */
   private long starvedStep;
@@ -81,6 +86,7 @@ final class Subscription {
     filter = FeedMessages.decodeEnum(FeedFilter.class, request.option());
     RequestRefusedException.refuseUnless(
         filter != FeedFilter.GATEWAY || access.canReadGatewayRecords(), FeedError.FORBIDDEN);
+    stepIndex = RecordChunks.getStepIndex(filter);
     isOfGateway = access.isGateway();
     redactor = new RecordRedactor(access, filter, sender.getBuffer());
     nextStep = request.step();
@@ -161,9 +167,11 @@ final class Subscription {
     error = cause;
   }
 
-  /** Attaches to {@code source} if it holds the next step among its last {@code maxLag} records. */
+  /**
+   * Attaches to {@code source} if it holds the next record among its last {@code maxLag} records.
+   */
   boolean tryAttach(FeedRecordRing source, int maxLag, @Nullable Replay owner) {
-    long found = source.findPosition(nextStep);
+    long found = source.findPosition(nextStep, nextRecordIndex, stepIndex);
     if (found == FeedRecordRing.NOT_FOUND || source.getEndPosition() - found > maxLag) {
       return false;
     }
@@ -171,6 +179,8 @@ final class Subscription {
     dispatched = null;
     replay = owner;
     position = found;
+    hasReachedPosition = found < source.getEndPosition();
+    holdNanos = 0;
     return true;
   }
 
@@ -188,6 +198,23 @@ final class Subscription {
   /** Returns whether the last {@link #sendRecords} left records that it could have read. */
   boolean hasBacklog() {
     return hasBacklog;
+  }
+
+  /** Returns whether its client reads, but its ring has not yet reached its position. */
+  boolean isAwaitingPosition() {
+    return !hasReachedPosition && sender.hasCapacity();
+  }
+
+  /**
+   * Returns whether a replay that is far ahead should wait, which it does in a long step and for at
+   * most {@code timeoutNanos} in all.
+   */
+  boolean tryHoldReplay(FeedRecordRing source, long timeoutNanos, long elapsedNanos) {
+    boolean isInLongStep =
+        nextStep > source.getCompleteStep()
+            || nextRecordIndex - stepIndex > source.getCapacity() / 2;
+    holdNanos += isInLongStep ? elapsedNanos : 0;
+    return isInLongStep && holdNanos < timeoutNanos;
   }
 
   void awaitReplay(@Nullable Replay startingReplay) {
@@ -267,7 +294,6 @@ final class Subscription {
     if (member != null) {
       member.prefetchCandidates(scanPosition, scanLimit);
     }
-    int stepIndex = RecordChunks.getStepIndex(filter);
     int length = RECORDS_OFFSET;
     for (int count = 0;
         scanPosition < scanLimit
@@ -278,17 +304,23 @@ final class Subscription {
       if (recordStep > maxStep) {
         break;
       }
-      long index =
-          RecordChunks.getPositionIndex(
-              source.getWord(scanPosition, HEADER_WORD),
-              source.getWord(scanPosition, DETAIL_WORD),
-              stepIndex);
+      long index = source.getRecordIndex(scanPosition, stepIndex);
       if (recordStep > step || (recordStep == step && index >= recordIndex)) {
         step = recordStep;
         recordIndex = index + 1;
         length += redactor.copyRecord(source, scanPosition, length);
       }
     }
+    // The position also passes the records of other firms, so that it can change rings in a step.
+    if (scanPosition > position) {
+      long lastStep = source.getWord(scanPosition - 1, STEP_WORD);
+      long lastIndex = source.getRecordIndex(scanPosition - 1, stepIndex);
+      if (lastStep > step || (lastStep == step && lastIndex >= recordIndex)) {
+        step = lastStep;
+        recordIndex = lastIndex + 1;
+      }
+    }
+    boolean hasAdvanced = step != nextStep || recordIndex != nextRecordIndex;
     if (scanPosition < endPosition) {
       progressStep = source.getWord(scanPosition, STEP_WORD) - 1;
     }
@@ -296,8 +328,9 @@ final class Subscription {
       detach(nowNanos);
       return 1;
     }
+    // Inside a long step, an empty message tells the client that this replica is not stalled.
     boolean isProgressDue =
-        progressStep > sentProgressStep
+        (progressStep > sentProgressStep || hasAdvanced)
             && nowNanos - recordsSentNanos >= heartbeatIntervalNanos / NOTICES_PER_HEARTBEAT;
     if (length > RECORDS_OFFSET || isProgressDue) {
       // The count is read after the ring, so it includes the epoch of every scanned record.
@@ -317,6 +350,7 @@ final class Subscription {
       sentProgressStep = Math.max(sentProgressStep, progressStep);
       recordsSentNanos = nowNanos;
     }
+    hasReachedPosition |= hasAdvanced;
     nextStep = Math.max(step, progressStep + 1);
     nextRecordIndex = nextStep == step ? recordIndex : 0;
     if (dispatched != null) {

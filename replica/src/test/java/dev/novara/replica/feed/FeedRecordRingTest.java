@@ -21,13 +21,24 @@ class FeedRecordRingTest {
   void findsOnlyStepsWhoseFirstRecordIsRetained() {
     ring.restart(10);
     long start = ring.getEndPosition();
-    assertThat(ring.findPosition(9)).isEqualTo(FeedRecordRing.NOT_FOUND);
-    assertThat(ring.findPosition(10)).isEqualTo(start);
+    assertThat(ring.findPosition(9, 0, 0)).isEqualTo(FeedRecordRing.NOT_FOUND);
+    assertThat(ring.findPosition(10, 0, 0)).isEqualTo(start);
     appendStep(10, 40);
     appendStep(11, 40);
-    assertThat(ring.findPosition(10)).isEqualTo(FeedRecordRing.NOT_FOUND);
-    assertThat(ring.findPosition(11)).isEqualTo(start + 41);
-    assertThat(ring.findPosition(99)).isEqualTo(start + 82);
+    assertThat(ring.findPosition(10, 0, 0)).isEqualTo(FeedRecordRing.NOT_FOUND);
+    assertThat(ring.findPosition(11, 0, 0)).isEqualTo(start + 41);
+    assertThat(ring.findPosition(99, 0, 0)).isEqualTo(start + 82);
+  }
+
+  @Test
+  void findsARetainedRecordOfAStepWhoseStartIsOverwritten() {
+    ring.restart(10);
+    long start = ring.getEndPosition();
+    assertThat(ring.findPosition(9, 5, 0)).isEqualTo(FeedRecordRing.NOT_FOUND);
+    appendStep(10, 100);
+    assertThat(ring.findPosition(10, 5, 0)).isEqualTo(FeedRecordRing.NOT_FOUND);
+    assertThat(ring.findPosition(10, 90, 0)).isEqualTo(start + 90);
+    assertThat(ring.findPosition(10, 101, 0)).isEqualTo(start + 101);
   }
 
   @Test
@@ -37,8 +48,8 @@ class FeedRecordRingTest {
     long position = ring.getEndPosition();
     ring.restart(50);
     assertThat(ring.isIntact(position)).isFalse();
-    assertThat(ring.findPosition(1)).isEqualTo(FeedRecordRing.NOT_FOUND);
-    assertThat(ring.findPosition(49)).isEqualTo(FeedRecordRing.NOT_FOUND);
+    assertThat(ring.findPosition(1, 0, 0)).isEqualTo(FeedRecordRing.NOT_FOUND);
+    assertThat(ring.findPosition(49, 0, 0)).isEqualTo(FeedRecordRing.NOT_FOUND);
   }
 
   @Test
