@@ -26,6 +26,9 @@ final class RequestQueue {
   /** That wait, in default slacks. The blocks take the windows of 400 sessions in this time. */
   private static final int MAX_RECORD_WAIT_SLACKS = 40;
 
+  /** The default slack of a cancel, in default slacks. It outlasts the orders of an overload. */
+  private static final int CANCEL_SLACKS = 4;
+
   private final int firm;
   private final ByteQueue records;
   private final UnsafeBuffer entries =
@@ -54,7 +57,8 @@ final class RequestQueue {
       int entryOffset = getOffset(count++);
       long header = IngressMessages.getWord(buffer, position, 0);
       int requestedNanos = IngressMessages.unpackSlackNanos(header);
-      int slackNanos = requestedNanos == 0 ? defaultSlackNanos : requestedNanos;
+      long slackCount = LaneLayout.isCancel(StepBatch.unpackType(header)) ? CANCEL_SLACKS : 1;
+      long slackNanos = requestedNanos == 0 ? slackCount * defaultSlackNanos : requestedNanos;
       entries.putLong(
           entryOffset,
           StepBatch.packHeader(firm, StepBatch.unpackType(header), StepBatch.unpackFlags(header)));

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * it cannot take, so the batch size follows what the rounds have taken, and the firms share it in
  * turn. A BUSY request is repeated until its deadline, unless a later one of its firm was applied.
  *
+ * <p>A pass over many flooding firms outlasts the default slack. Firms with short queues therefore
+ * get the first half of each batch.
+ *
  * <p>The orders of a firm with a penalty enter no lane, because their BUSY would shrink the batch
  * of all firms. They wait for the end of the penalty, unless a cancel follows them.
  */
@@ -28,16 +31,22 @@ final class RequestScheduler {
   /** Each lane in a batch costs the round a cache miss, so a turn is not shorter than this. */
   private static final int MIN_TURN_SIZE = 32;
 
+  /** A session with at most this many requests is quiet. */
+  private static final int MAX_QUIET_COUNT = 8;
+
   private final PenaltyView penalties;
   private final NanoClock clock;
   private final IngressCounters counters;
   private final @Nullable Lane[] lanes;
-  private final ArrayDeque<FirmSession> readySessions = new ArrayDeque<>(Limits.MAX_FIRMS);
+  private final ArrayDeque<FirmSession> quietSessions = new ArrayDeque<>(Limits.MAX_FIRMS);
+  private final ArrayDeque<FirmSession> busySessions = new ArrayDeque<>(Limits.MAX_FIRMS);
 
   /** The lanes with a request of the current batch. */
   private long openLanes;
 
   private int batchSize = INITIAL_BATCH_SIZE;
+  private long batchNanos;
+  private int shedCount;
   private int sentCount;
   private int appliedCount;
 
@@ -65,14 +74,14 @@ final class RequestScheduler {
   }
 
   boolean hasRequests() {
-    return openLanes != 0 || !readySessions.isEmpty();
+    return openLanes != 0 || !quietSessions.isEmpty() || !busySessions.isEmpty();
   }
 
   /** Call it after requests were added to the session's queue. */
   void schedule(FirmSession session) {
     if (!session.isScheduled && session.laneCount == 0 && session.queue.getCount() > 0) {
       session.isScheduled = true;
-      readySessions.add(session);
+      (session.queue.getCount() <= MAX_QUIET_COUNT ? quietSessions : busySessions).add(session);
     }
   }
 
@@ -94,31 +103,24 @@ final class RequestScheduler {
 
   /** Sends the next batch, and returns the count of requests that it sent or answered. */
   int sendBatch(long nowNanos) {
-    int turnCount = readySessions.size();
-    if (turnCount == 0) {
+    int quietCount = quietSessions.size();
+    int busyCount = busySessions.size();
+    if (quietCount + busyCount == 0) {
       return 0;
     }
-    int turnSize = Math.max(MIN_TURN_SIZE, batchSize / turnCount);
-    int shedCount = 0;
+    int turnSize = Math.max(MIN_TURN_SIZE, batchSize / (quietCount + busyCount));
+    batchNanos = nowNanos;
+    shedCount = 0;
     sentCount = 0;
     appliedCount = 0;
-    for (; turnCount > 0 && sentCount < batchSize; turnCount--) {
-      FirmSession session = readySessions.remove();
-      session.isScheduled = false;
-      for (; session.queue.getCount() > 0 && session.queue.isExpired(0, nowNanos); shedCount++) {
-        sendBusy(session);
-      }
-      if (session.writesRecords) {
-        session.queue.restartSlackIfAwaitingRecords(nowNanos);
-      }
-      boolean hasPenalty = penalties.hasPenalty(session.firm, nowNanos);
-      if (hasPenalty) {
-        for (int count = session.queue.findFirstCancel(); count > 0; count--, shedCount++) {
-          sendBusy(session);
-        }
-      }
-      stageRequests(session, Math.min(turnSize, batchSize - sentCount), hasPenalty, nowNanos);
-      schedule(session);
+    for (; quietCount > 0 && sentCount < batchSize / 2; quietCount--) {
+      runQuietTurn(nowNanos);
+    }
+    for (; busyCount > 0 && sentCount < batchSize; busyCount--) {
+      runTurn(busySessions.remove(), turnSize, nowNanos);
+    }
+    for (; quietCount > 0 && sentCount < batchSize; quietCount--) {
+      runQuietTurn(nowNanos);
     }
     for (long mask = openLanes; mask != 0; mask &= mask - 1) {
       getLane(Long.numberOfTrailingZeros(mask)).channel.publishNow(clock);
@@ -127,16 +129,47 @@ final class RequestScheduler {
     return sentCount + shedCount;
   }
 
+  private void runQuietTurn(long nowNanos) {
+    FirmSession session = quietSessions.remove();
+    if (session.queue.getCount() <= MAX_QUIET_COUNT) {
+      runTurn(session, MAX_QUIET_COUNT, nowNanos);
+    } else {
+      busySessions.add(session);
+    }
+  }
+
+  private void runTurn(FirmSession session, int turnSize, long nowNanos) {
+    session.isScheduled = false;
+    for (; session.queue.getCount() > 0 && session.queue.isExpired(0, nowNanos); shedCount++) {
+      sendBusy(session);
+    }
+    if (session.writesRecords) {
+      session.queue.restartSlackIfAwaitingRecords(nowNanos);
+    }
+    boolean hasPenalty = penalties.hasPenalty(session.firm, nowNanos);
+    if (hasPenalty) {
+      for (int count = session.queue.findFirstCancel(); count > 0; count--, shedCount++) {
+        sendBusy(session);
+      }
+    }
+    int maxCount = session.writesRecords ? 1 : Math.min(turnSize, batchSize - sentCount);
+    stageRequests(session, maxCount, hasPenalty, nowNanos);
+    schedule(session);
+  }
+
   private void stageRequests(FirmSession session, int maxCount, boolean hasPenalty, long nowNanos) {
     int laneIndex = session.firm % lanes.length;
     Lane lane = getLane(laneIndex);
     RequestQueue queue = session.queue;
-    int endIndex = Math.min(session.writesRecords ? 1 : maxCount, queue.getCount());
     int count = 0;
-    while (count < endIndex
-        && !queue.isExpired(count, nowNanos)
-        && (!hasPenalty || queue.isCancel(count))
-        && queue.tryStage(count, lane.channel, nowNanos)) {
+    for (int index = 0; index < queue.getCount() && count < maxCount; index++) {
+      if (queue.isExpired(index, nowNanos)) {
+        continue;
+      }
+      if ((hasPenalty && !queue.isCancel(index))
+          || !queue.tryStage(index, lane.channel, nowNanos)) {
+        break;
+      }
       count++;
     }
     if (count > 0) {
@@ -182,6 +215,10 @@ final class RequestScheduler {
       appliedCount += isApplied ? 1 : 0;
       // An unbound firm reads the result from the log.
       if (session.state == State.BOUND) {
+        // The batch has skipped the requests that had expired.
+        while (session.queue.isExpired(session.busyCount, batchNanos)) {
+          session.busyCount++;
+        }
         if (isApplied) {
           // The applied id has passed those of the earlier requests.
           for (; session.busyCount > 0; session.busyCount--) {

@@ -41,6 +41,20 @@ class PenaltySchedulingTest extends RequestSchedulerFixture {
   }
 
   @Test
+  void cancelPassesAnExpiredOrderBehindAWaitingOne() {
+    addOrders(penalized, 1, LONG_SLACK_NANOS);
+    addOrders(penalized, 1, CYCLE_NANOS);
+    for (int cycle = 0; cycle < 10; cycle++) {
+      runCycle();
+    }
+    addRequest(penalized, OrderType.CANCEL, restingOrderId, 0, 0, 10 * CYCLE_NANOS);
+
+    runUntilAnswered(penalized);
+
+    assertThat(book.getRestingOrderCount()).isZero();
+  }
+
+  @Test
   void waitingOrdersDoNotSlowAnotherFirm() {
     addOrders(other, 1000, LONG_SLACK_NANOS);
     int expectedCycleCount = runUntilAnswered(other);

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** A request scheduler and a round on a manual clock. */
 abstract class RequestSchedulerFixture {
-  private static final VenueSettings VENUE = new VenueSettings(2, 4, 100_000);
+  private static final VenueSettings VENUE = new VenueSettings(2, 200, 100_000);
   static final int CYCLE_NANOS = 1000;
   static final int SHORT_SLACK_NANOS = 1_000_000;
   static final int LONG_SLACK_NANOS = 1_000_000_000;
