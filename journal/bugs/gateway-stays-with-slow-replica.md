@@ -1,7 +1,10 @@
-# A gateway stays with a slow replica
+# A gateway stayed with a slow replica
 
 - **Found by:** an independent model tester, on a sleeping cluster with four CPUs and 700,000 requests/s on the lanes.
 - **Symptom:** The replica that a gateway read ran for 2 ms after each pause of 40 ms. FIX orders waited up to 9 s, while the lanes traded as before. The same fault on another replica delayed them by at most 0.4 s.
-- **Cause:** `FeedStallDetector` restarts its timeout at any progress, and a backlog permits only one change. [Admission](../applier-lag.md) does not bound this lag, because it leaves a third of the median speed, and omits steps that the replica has not flushed.
-- **Fix:** None, and none was tried. The gateway could compare its replica's applied step with that of the others. It must not leave a replica for a replay that would start again elsewhere.
-- **Test:** `FeedStallDetectorTest.aReplicaThatStaysBehindIsLeft`, which is expected to fail.
+- **Cause:** `FeedStallDetector` restarts its timeout at any progress, and a feed alone cannot tell a slow replica from a replay. [Admission](../applier-lag.md) does not bound this lag, because it leaves a third of the median speed, and omits steps that the replica has not flushed.
+- **Fix:** `ReplicaLagMonitor` asks all replicas for their applied step every 100 ms. A feed moves to the most advanced one if its own still lacks a step 150 ms after another has reported it. If the move needs a replay, the limit is 5 s.
+- **Rejected:** A timeout that progress does not restart discards replays, and leaves replicas that are all equally slow. A second subscription that races the first would start a replay on a healthy replica whenever the gateway itself is slow.
+- **Wrong guess:** That 5 s also suffice inside a long step. In a close of 25 s, a feed left a replica that was about to end it, and had to wait for a replay of the whole step. The other replica must now have been three times as fast.
+- **Cost:** Two threads in each gateway, each with ten status requests a second to each replica while a feed is open.
+- **Test:** `ReplicaSelectorTest`.

@@ -7,6 +7,7 @@ import dev.novara.gateway.dropcopy.DropCopyServer;
 import dev.novara.gateway.link.FirmLink;
 import dev.novara.gateway.link.RelayFirmLink;
 import dev.novara.gateway.log.FinalLog;
+import dev.novara.gateway.log.ReplicaLagMonitor;
 import dev.novara.gateway.log.ReplicaLog;
 import dev.novara.gateway.log.ReplicaQueries;
 import dev.novara.gateway.orders.Instrument;
@@ -87,6 +88,7 @@ final class FixGateway implements AutoCloseable {
         new ReplicaQueries(
             () -> FeedQueries.create(credentials, config.getFeedAddresses(), QUERY_TIMEOUT),
             "fix-queries");
+    var lagMonitor = ReplicaLagMonitor.start(config, credentials, threads);
     int laneCount = config.venue().laneCount();
     for (List<Integer> lanes : divideLanes()) {
       long laneMask = lanes.stream().mapToLong(lane -> 1L << lane).sum();
@@ -99,7 +101,12 @@ final class FixGateway implements AutoCloseable {
           createContext(
               link,
               new ReplicaLog(
-                  credentials, config.getFeedAddresses(), laneMask, FeedFilter.GATEWAY, queries),
+                  credentials,
+                  config.getFeedAddresses(),
+                  laneMask,
+                  FeedFilter.GATEWAY,
+                  queries,
+                  lagMonitor),
               counters);
       List<LaneCache> caches =
           lanes.stream()
@@ -127,7 +134,8 @@ final class FixGateway implements AutoCloseable {
                         config.getFeedAddresses(),
                         1L << config.venue().getLane(firm),
                         FeedFilter.OWN_LANE,
-                        queries),
+                        queries,
+                        lagMonitor),
                 (firm, minStep) -> getAgent(firm).postTickSizeQuery(firm, minStep)));
     var unused =
         CompletableFuture.allOf(
@@ -153,7 +161,8 @@ final class FixGateway implements AutoCloseable {
             config.getFeedAddresses(),
             config.getNetworkLaneMask(),
             FeedFilter.GATEWAY,
-            queries);
+            queries,
+            lagMonitor);
     SessionContext context = createContext(linkFactory.apply(log::wakeUp), log, counters);
     threads.start(
         new ImportAgent(config, index, context, queries, this::updateImport),

@@ -7,6 +7,7 @@ import dev.novara.gateway.link.RelayFirmLink;
 import dev.novara.gateway.link.ShardPort;
 import dev.novara.gateway.link.ShardRouter;
 import dev.novara.gateway.log.LogFollower;
+import dev.novara.gateway.log.ReplicaLagMonitor;
 import dev.novara.gateway.log.ReplicaQueries;
 import dev.novara.gateway.transport.SharedFiles;
 import dev.novara.gateway.transport.TlsFiles;
@@ -101,6 +102,7 @@ public final class BinaryGateway implements AutoCloseable {
                     .selectLanes(shards.laneMask()),
             new ReplicaQueries(queryFactory, "replay-queries")::findFirstOrderStep,
             () -> acceptor != null && acceptor.hasLogins(),
+            ReplicaLagMonitor.start(config, credentials, threads),
             SystemNanoClock.INSTANCE);
     var health =
         new GatewayHealth(

@@ -158,7 +158,7 @@ public final class CacheFollower implements AutoCloseable {
    */
   public boolean checkOutage(boolean isNeeded) {
     return outageDetector.checkOutage(
-        isNeeded && !log.isCurrent(),
+        isNeeded && !log.isCurrent() && !log.isInLongStep(),
         getMinStep(LaneCache::getCompleteStep) + (reader == null ? 0 : reader.getRecordCount()),
         clock.nanoTime());
   }
@@ -326,7 +326,7 @@ public final class CacheFollower implements AutoCloseable {
   private void checkFeed(FinalStepReader source, boolean isAwaiting) {
     long nowNanos = clock.nanoTime();
     if (stallDetector.isStalled(
-        isAwaiting,
+        isAwaiting && !log.isInLongStep(),
         finalStep > source.getCompleteStep(),
         source.getCompleteStep() + source.getRecordCount(),
         log.getRoundTripNanos(),

@@ -42,6 +42,11 @@ public interface FinalLog extends AutoCloseable {
 
   long getRoundTripNanos();
 
+  /** See {@link FeedClient#isInLongStep}. It is false for a log that delivers each step at once. */
+  default boolean isInLongStep() {
+    return false;
+  }
+
   /** Ends the current or the next wait of {@link #poll}. Any thread may call it. */
   void wakeUp();
 

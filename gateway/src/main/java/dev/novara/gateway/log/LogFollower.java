@@ -52,6 +52,7 @@ public final class LogFollower implements Agent {
   private final List<Replay> replays = new ArrayList<>();
   private final List<Backfill> backfills = new ArrayList<>();
   private final FeedStallDetector stallDetector = new FeedStallDetector();
+  private final ReplicaSelector selector;
   private @Nullable FirmFeed feed;
 
   /** It is null until {@link #feed} has learned the final step. */
@@ -65,12 +66,14 @@ public final class LogFollower implements Agent {
       Function<FeedListener, FeedClient> clientFactory,
       FirstOrderQuery query,
       BooleanSupplier hasClients,
+      ReplicaLagMonitor lagMonitor,
       NanoClock clock) {
     this.clientFactory = clientFactory;
     this.query = query;
     this.hasClients = hasClients;
     this.clock = clock;
     cycleNanos = clock.nanoTime();
+    selector = new ReplicaSelector(lagMonitor, cycleNanos);
   }
 
   /** Any thread may call it. */
@@ -154,6 +157,7 @@ public final class LogFollower implements Agent {
     for (Replay replay : replays) {
       isBehind |= replay.fenceStep > current.completeStep;
     }
+    isBehind &= !current.client.isInLongStep();
     if (stallDetector.isStalled(
         isBehind,
         current.finalStep > current.completeStep,
@@ -161,6 +165,9 @@ public final class LogFollower implements Agent {
         current.client.getRoundTripNanos(),
         nowNanos)) {
       current.client.leaveReplica();
+    }
+    if (index != null) {
+      selector.checkFeed(current.client, nowNanos);
     }
     if (!isBehind || current.lastStep != previousStep) {
       lastProgressNanos = nowNanos;
@@ -177,6 +184,8 @@ public final class LogFollower implements Agent {
       return;
     }
     if (needsBackfill(replay, currentIndex)) {
+      // A pass takes only a replay that has capacity.
+      publishIfFull(replay, current);
       pollFirstOrderStep(replay);
       return;
     }
@@ -184,15 +193,19 @@ public final class LogFollower implements Agent {
       replay.advanceTo(current.completeStep + 1);
     }
     if (replay.nextStep <= replay.fenceStep || current.finalStep < replay.fenceStep) {
-      if (current.finalStep >= replay.nextStep - 1 && !replay.hasCapacity()) {
-        replay.publishProgress(current.history, current.finalStep);
-      }
+      publishIfFull(replay, current);
     } else if (current.history.getEpochOfStep(replay.fenceStep) == replay.fenceEpoch) {
       replay.complete(current.history);
     } else {
       // The replica is of another incarnation than the sequencer.
       replay.fail(Replay.Status.STALLED, "");
       current.client.leaveReplica();
+    }
+  }
+
+  private static void publishIfFull(Replay replay, FirmFeed current) {
+    if (current.finalStep >= replay.nextStep - 1 && !replay.hasCapacity()) {
+      replay.publishProgress(current.history, current.finalStep);
     }
   }
 

@@ -21,6 +21,7 @@ public final class ReplicaLog implements FinalLog {
   private final long laneMask;
   private final FeedFilter filter;
   private final ReplicaQueries queries;
+  private final ReplicaSelector selector;
   private volatile @Nullable FeedClient client;
   private volatile @Nullable Thread waitingThread;
 
@@ -29,12 +30,14 @@ public final class ReplicaLog implements FinalLog {
       List<InetSocketAddress> feedAddresses,
       long laneMask,
       FeedFilter filter,
-      ReplicaQueries queries) {
+      ReplicaQueries queries,
+      ReplicaLagMonitor lagMonitor) {
     this.credentials = credentials;
     this.feedAddresses = feedAddresses;
     this.laneMask = laneMask;
     this.filter = filter;
     this.queries = queries;
+    selector = new ReplicaSelector(lagMonitor, System.nanoTime());
   }
 
   @Override
@@ -85,7 +88,9 @@ public final class ReplicaLog implements FinalLog {
       LockSupport.parkNanos(waitNanos);
       return 0;
     }
-    return feed.poll(waitNanos);
+    int workCount = feed.poll(waitNanos);
+    selector.checkFeed(feed, System.nanoTime());
+    return workCount;
   }
 
   @Override
@@ -96,6 +101,12 @@ public final class ReplicaLog implements FinalLog {
   @Override
   public long getRoundTripNanos() {
     return Objects.requireNonNull(client).getRoundTripNanos();
+  }
+
+  @Override
+  public boolean isInLongStep() {
+    FeedClient feed = client;
+    return feed != null && feed.isInLongStep();
   }
 
   @Override

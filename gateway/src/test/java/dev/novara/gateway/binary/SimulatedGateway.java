@@ -6,6 +6,7 @@ import dev.novara.client.remote.MessageReader;
 import dev.novara.client.remote.MessageWriter;
 import dev.novara.gateway.log.LogFollower;
 import dev.novara.gateway.log.Replay;
+import dev.novara.gateway.log.ReplicaLagMonitor;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.ingress.IngressMessages;
@@ -61,6 +62,7 @@ final class SimulatedGateway implements Venue {
                     listener),
             (_, _) -> CompletableFuture.completedFuture(1L),
             () -> !sessions.isEmpty(),
+            new ReplicaLagMonitor(List::of, 0, log.clock),
             log.clock);
   }
 

@@ -2,7 +2,6 @@ package dev.novara.gateway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.protocol.ExpectedToFail;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -19,13 +18,6 @@ final class FeedStallDetectorTest {
   void progressRestartsTheShortestTimeout() {
     assertThat(listStallMillis(0, millis -> Math.clamp(millis, 150, 1700)))
         .containsExactly(100, 1800);
-  }
-
-  /** The replica delivers one step every 50 ms, and never reaches the step that the lane awaits. */
-  @Test
-  @ExpectedToFail(value = "any progress restarts the timeout", failure = "changes of replica")
-  void aReplicaThatStaysBehindIsLeft() {
-    assertThat(listStallMillis(0, millis -> millis / 50)).as("changes of replica").isNotEmpty();
   }
 
   /** A replay delivers its first step after 3 s, and then pauses for 0.2 s in each second. */
