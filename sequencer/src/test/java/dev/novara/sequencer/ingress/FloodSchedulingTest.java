@@ -51,7 +51,7 @@ class FloodSchedulingTest extends RequestSchedulerFixture {
 
     runUntilAnswered(first);
 
-    assertThat(counters.busyResponses.get()).isEqualTo(RESTING_COUNT * ordersPerCancel);
+    assertThat(counters.busyResponses.get()).isEqualTo((long) RESTING_COUNT * ordersPerCancel);
     floodingSessions.forEach(this::runUntilAnswered);
     assertThat(book.getRestingOrderCount()).isEqualTo(floodingSessions.size() * FLOOD_COUNT);
   }
