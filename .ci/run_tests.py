@@ -5,8 +5,10 @@ Maven starts a module's tests only after those of its dependencies have ended, w
 
 import argparse
 import fnmatch
+import itertools
 import math
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -26,7 +28,16 @@ SLOW_MODULES = {"cli", "gateway", "bench", "simulator", "distribution"}
 EXCLUSIVE_CLASS = "dev.novara.distribution.ArchiveTest"
 # A cluster test starts about ten JVMs, which mostly sleep. With fewer CPUs each, the workers only wait for one.
 CPUS_PER_WORKER = 4
+# These compute on every CPU and have no deadline, so they must not delay the processes of a cluster test.
+LOW_PRIORITY_MODULES = {"simulator"}
+LOW_PRIORITY_PREFIX = ["nice", "-n", "19"]
 SHARD_SECONDS = 100
+MIN_PRINTED_SECONDS = 10
+# CI keeps only the end of the output.
+MAX_FAILURE_SUMMARY_CHARS = 1800
+MIN_CHARS_PER_FAILURE = 150
+MESSAGE_LINE_COUNT = 8
+FRAME_COUNT = 3
 JVM_TIMEOUT_SECONDS = 1800
 # CI has root and every tool, so any other skip there is a test that did not run.
 EXPECTED_SKIP_REASONS = ("known issue: ", "too few CPUs to spin")
@@ -44,6 +55,14 @@ class Shard:
     @property
     def name(self) -> str:
         return self.class_name if self.count == 1 else f"{self.class_name}-{self.index}"
+
+
+@dataclass(frozen=True)
+class Result:
+    """The count of tests for each outcome, and a description of each failure."""
+
+    counts: Counter[str]
+    failures: list[str]
 
 
 def list_shards(patterns: list[str], is_fast: bool) -> list[Shard]:
@@ -67,6 +86,7 @@ def list_shards(patterns: list[str], is_fast: bool) -> list[Shard]:
 def build_command(shard: Shard, output_directory: Path) -> list[str]:
     target = shard.module / "target"
     return [
+        *(LOW_PRIORITY_PREFIX if shard.module.name in LOW_PRIORITY_MODULES else []),
         f"{os.environ['JAVA_HOME']}/bin/java",
         f"@{ROOT_DIRECTORY}/.mvn/test.options",
         "-ea",
@@ -86,53 +106,81 @@ def build_command(shard: Shard, output_directory: Path) -> list[str]:
     ]
 
 
-def classify_result(test_case: ElementTree.Element) -> str:
-    if {child.tag for child in test_case} & {"failure", "error"}:
-        return "failed"
+def summarize_stack_trace(trace: str) -> str:
+    """Returns the project's first frames, the first lines of the message, and the last cause."""
+    lines = [line.strip() for line in trace.splitlines() if line.strip()]
+    frames = re.findall(r"^\s*at dev\.novara\.\S*\((.*)\)", trace, re.MULTILINE)
+    test_frames = [frame for frame in frames if "Test.java" in frame]
+    locations = dict.fromkeys(frames[:FRAME_COUNT] + test_frames[-1:])
+    message = list(itertools.takewhile(lambda line: not line.startswith("at "), lines))
+    causes = [line for line in lines if line.startswith("Caused by: ")]
+    return f"({', '.join(locations)}) " + " | ".join(message[:MESSAGE_LINE_COUNT] + causes[-1:])
+
+
+def find_failure(test_case: ElementTree.Element) -> str | None:
+    """Returns a description of test_case if it has failed, or was skipped unexpectedly."""
+    name = f"{test_case.get('classname', '').rpartition('.')[2]}.{test_case.get('name')}"
+    trace = test_case.findtext("failure", test_case.findtext("error"))
+    if trace is not None:
+        return f"{name} {summarize_stack_trace(trace)}"
     reason = test_case.findtext("skipped")
-    if reason is None:
-        return "passed"
-    if "NOVARA_STRICT_SKIPS" in os.environ and not any(expected in reason for expected in EXPECTED_SKIP_REASONS):
-        print(f"unexpected skip of {test_case.get('name')}: {reason.strip()[:300]}", flush=True)
-        return "failed"
-    return "skipped"
+    if reason is None or "NOVARA_STRICT_SKIPS" not in os.environ or any(text in reason for text in EXPECTED_SKIP_REASONS):
+        return None
+    return f"{name} was skipped unexpectedly: {reason.strip()}"
 
 
-def count_results(output_directory: Path) -> Counter[str]:
-    counts: Counter[str] = Counter()
+def read_reports(output_directory: Path) -> Result:
+    result = Result(Counter(), [])
     for report in output_directory.glob("TEST-*.xml"):
         for test_case in ElementTree.parse(report).iter("testcase"):
-            counts[classify_result(test_case)] += 1
-    return counts
+            if failure := find_failure(test_case):
+                result.failures.append(failure)
+            else:
+                result.counts["passed" if test_case.find("skipped") is None else "skipped"] += 1
+    return result
 
 
-def run_shard(shard: Shard) -> Counter[str]:
-    """Runs shard in its own JVM, prints the result, and returns the number of tests for each outcome."""
-    output_directory = REPORT_DIRECTORY / shard.name
+def run_job(name: str, command: list[str], working_directory: Path, has_reports: bool) -> Result:
+    """Runs command, and prints its output if it fails, or its duration if it is slow."""
+    output_directory = REPORT_DIRECTORY / name
     output_directory.mkdir(parents=True)
     log_file = output_directory / "output.log"
     start_time = time.monotonic()
     with log_file.open("w") as log:
-        command = ["timeout", "--foreground", "--signal=KILL", str(JVM_TIMEOUT_SECONDS)]
-        exit_code = subprocess.call(
-            command + build_command(shard, output_directory), cwd=shard.module, stdin=subprocess.DEVNULL, stdout=log, stderr=log
-        )
-    counts = count_results(output_directory)
+        prefix = ["timeout", "--foreground", "--signal=KILL", str(JVM_TIMEOUT_SECONDS)]
+        exit_code = subprocess.call(prefix + command, cwd=working_directory, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+    seconds = time.monotonic() - start_time
+    result = read_reports(output_directory)
+    lines = log_file.read_text(errors="replace").splitlines()
     # A JVM that ends without a report has not run its tests, even if its exit code is 0.
-    if exit_code != 0 or not any(output_directory.glob("TEST-*.xml")):
-        counts["failed"] = max(counts["failed"], 1)
-    status = "FAILED" if counts["failed"] else "ok"
-    message = f"{status} {time.monotonic() - start_time:.0f} s {shard.name}\n"
-    if counts["failed"]:
-        last_lines = log_file.read_text(errors="replace").splitlines(keepends=True)[-150:]
-        message += f"{''.join(last_lines)}The exit code was {exit_code}; {log_file} has the whole output.\n"
-    print(message, end="", flush=True)
-    return counts
+    if not result.failures and (exit_code != 0 or (has_reports and not any(output_directory.glob("TEST-*.xml")))):
+        result.failures.append(f"{name} exited with code {exit_code}: " + " | ".join(lines[-MESSAGE_LINE_COUNT:]))
+    if result.failures:
+        last_lines = "\n".join(lines[-150:])
+        print(f"FAILED {seconds:.0f} s {name}\n{last_lines}\n{log_file} has the whole output.\n", end="", flush=True)
+    elif seconds >= MIN_PRINTED_SECONDS:
+        print(f"ok {seconds:.0f} s {name}\n", end="", flush=True)
+    return result
+
+
+def run_shard(shard: Shard) -> Result:
+    return run_job(shard.name, build_command(shard, REPORT_DIRECTORY / shard.name), shard.module, has_reports=True)
+
+
+def run_lint() -> Result:
+    return run_job("lint", [*LOW_PRIORITY_PREFIX, ".ci/lint"], ROOT_DIRECTORY, has_reports=False)
+
+
+def format_failures(failures: list[str]) -> str:
+    """Returns a line for each failure, shortened so that all fit into MAX_FAILURE_SUMMARY_CHARS if possible."""
+    max_chars = max(MIN_CHARS_PER_FAILURE, MAX_FAILURE_SUMMARY_CHARS // max(1, len(failures)))
+    return "".join(f"FAILED: {failure}"[: max_chars - 1] + "\n" for failure in failures)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="bin/test")
     parser.add_argument("--fast", action="store_true", help="skip the modules that start clusters or simulations")
+    parser.add_argument("--lint", action="store_true", help="also check the format, and run Error Prone and NullAway")
     parser.add_argument("patterns", nargs="*", default=["*"], help="a module, or a glob for simple class names")
     arguments = parser.parse_args()
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -142,13 +190,16 @@ def main() -> int:
     shutil.rmtree(REPORT_DIRECTORY, ignore_errors=True)
     worker_count = int(os.environ.get("NOVARA_TEST_JOBS", max(1, len(os.sched_getaffinity(0)) // CPUS_PER_WORKER)))
     with ThreadPoolExecutor(worker_count) as pool:
-        results = list(pool.map(run_shard, [shard for shard in shards if shard.class_name != EXCLUSIVE_CLASS]))
+        futures = [pool.submit(run_lint)] if arguments.lint else []
+        futures += [pool.submit(run_shard, shard) for shard in shards if shard.class_name != EXCLUSIVE_CLASS]
+    results = [future.result() for future in futures]
     results += [run_shard(shard) for shard in shards if shard.class_name == EXCLUSIVE_CLASS]
-    counts = sum(results, Counter())
-    summary = f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped"
+    counts = sum((result.counts for result in results), Counter())
+    failures = [failure for result in results for failure in result.failures]
+    summary = f"{counts['passed']} passed, {len(failures)} failed, {counts['skipped']} skipped"
     (REPORT_DIRECTORY / "summary").write_text(summary + "\n")
-    print(summary)
-    return 1 if counts["failed"] else 0
+    print(format_failures(failures) + summary)
+    return 1 if failures else 0
 
 
 if __name__ == "__main__":

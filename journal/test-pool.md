@@ -45,9 +45,27 @@ New tests brought CI back to 792 s. These changes were made on a host whose load
 Not adopted: ten workers instead of eight, which could save a fifth of the pool's time, because no run showed that the cluster tests tolerate that load. Nor the audit in the pool, because it would then share its CPUs with the simulator's threads. The first compiler alone for the tests' commands cut one `novara controls` from 2.4 to 1.6 CPU seconds, in one run,
 but on 32 CPUs the second compiler runs on CPUs that are idle.
 
+## From 1,095 s
+
+| Phase of one run on 32 CPUs | Seconds |
+|---|---:|
+| The audit's build | 22 |
+| The linted build, beside the short audit | 218 |
+| The pool: 5,973 s in eight workers | 747 |
+| `ArchiveTest`; jcstress | 78; 30 |
+
+No test could start before Error Prone had ended. The tests now run on a plain build, and `.ci/lint` builds a copy of the sources as one job of the pool, so no more jobs run at once.
+
+Three parts of `PlantedBugTest` each used every CPU while the first clusters started. That [closed a Logon](bugs/cold-gateway-closes-first-logon.md). It probably also explains why `RestoredKeysTest` took 640 s instead of its earlier 246 s.
+The simulator's tests and the linter have no deadline, and now run with `nice -n 19`.
+
+Not adopted: one JVM for the 245 classes that take at most 3 s. It would save at most a minute, and end their isolation.
+
+A failed run kept only the last 2,000 characters of its output, which named one of two failed tests. The output now ends with a line for each.
+
 ## Two raised timeouts
 
-Both were checked for a slowdown that they could hide.
+Both were checked for a slowdown that they could hide, and have their earlier values again.
 
 | Test | Timeout | Measured on a loaded host |
 |---|---|---|
