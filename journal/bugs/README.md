@@ -512,6 +512,15 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A gateway stays with a slow replica](gateway-stays-with-slow-replica.md)
 - [The next Logon did not report the fills of another program's orders](logon-omits-other-programs-fills.md)
 - [A second program could get a connected firm before its reservation had arrived](second-program-precedes-reservation.md)
+- [The close of a deep book overran every ring of the feed](close-of-deep-book-overruns-feed.md)
+- [A gateway that had just started closed its first Logon on a busy host](cold-gateway-closes-first-logon.md)
+- [A deposed sequencer's response read as a damaged request file](deposed-seat-reads-as-damage.md)
+- [A process in a frozen cgroup raised no alert](frozen-process-raises-no-alert.md)
+- [A bind's replay could stop for ever with a full, unpublished chunk](full-replay-never-continues.md)
+- [A gateway on another host started without the firms' passwords](gateway-starts-without-passwords.md)
+- [The ingress shed quiet firms and cancels like the flood](ingress-sheds-quiet-firms-and-cancels.md)
+- [A running remote client never read its trust file again](trust-file-is-read-once.md)
+- [Unconfirmed keys raised no alert](unconfirmed-keys-raise-no-alert.md)
 
 ## Keys and grants
 

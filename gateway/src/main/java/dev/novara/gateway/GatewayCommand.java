@@ -6,6 +6,8 @@ import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
 import dev.novara.gateway.binary.BinaryGateway;
 import dev.novara.gateway.log.FeedWarmUp;
+import dev.novara.gateway.transport.SharedFiles;
+import dev.novara.gateway.warmup.GatewayWarmUp;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.protocol.ClusterConfig;
@@ -58,6 +60,8 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
     credentials.setReplacementHandler(
         cause -> AgentThreads.haltProcess(Thread.currentThread(), cause));
     BinaryGateway binary = BinaryGateway.start(config, index, credentials, counters, threads);
+    GatewayWarmUp.loadClasses(
+        SharedFiles.load(config, index), config.gateways().get(index).directory());
     var fix =
         new FixGateway(
             config, index, credentials, binary::createFirmLink, counters, acceptsDataLoss);

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.gateway.transport.MessageReader;
 import dev.novara.protocol.ClusterConfig;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -104,7 +105,7 @@ public final class FixClient implements AutoCloseable {
     }
     allowsUserDefinedFields |= extraFields.contains("7002=Y");
     send(getLogonFields() + extraFields);
-    int number = storeMessage(assertFields(readMessage(), "35=A"));
+    int number = storeMessage(assertFields(readLogonReply(), "35=A"));
     assertThat(number).as("MsgSeqNum of the Logon").isGreaterThanOrEqualTo(expectedNumber);
     if (number > expectedNumber) {
       send("35=2 7=" + expectedNumber + " 16=0");
@@ -206,6 +207,21 @@ public final class FixClient implements AutoCloseable {
     (allowsUserDefinedFields ? FixMessages.LENIENT_DICTIONARY : FixMessages.DICTIONARY)
         .validate(message);
     return message;
+  }
+
+  /** Adds the gateway's last log lines to the exception, because the cluster deletes its log. */
+  private Message readLogonReply() throws Exception {
+    try {
+      return readMessage();
+    } catch (EOFException exception) {
+      Path logFile = directory.resolveSibling(directory.getFileName() + ".log");
+      List<String> lines = Files.exists(logFile) ? Files.readAllLines(logFile) : List.of();
+      throw new EOFException(
+          "%s; the gateway's log ends with %s"
+              .formatted(
+                  exception.getMessage(),
+                  lines.subList(Math.max(0, lines.size() - 3), lines.size())));
+    }
   }
 
   private int storeMessage(Message message) throws Exception {

@@ -22,7 +22,6 @@ import org.agrona.concurrent.NanoClock;
  * socket, the venue or the gateway's cache.
  */
 final class FixWarmUp {
-  private static final int FIRM_COUNT = 20;
   private static final int LANE_COUNT = 2;
   private static final int BURSTS_PER_SESSION = 16;
   private static final long FINALITY_BOUND_NANOS = 10_000_000;
@@ -38,7 +37,7 @@ final class FixWarmUp {
   /** It counts cycles, so that no timeout passes while the thread is preempted. */
   private long nowNanos;
 
-  private FixWarmUp(CacheDirectory cache) {
+  private FixWarmUp(CacheDirectory cache, int firmCount) {
     NanoClock clock = () -> nowNanos;
     var context =
         new SessionContext(
@@ -57,7 +56,7 @@ final class FixWarmUp {
             .toList();
     agent = new SessionAgent(context, lanes, LANE_COUNT, false);
     firms =
-        IntStream.range(0, FIRM_COUNT)
+        IntStream.range(0, firmCount)
             .mapToObj(firm -> new ScratchFirm(firm, agent, clock))
             .toList();
   }
@@ -66,10 +65,10 @@ final class FixWarmUp {
    * Runs {@code roundCount} sessions of each firm, and returns the count of their messages. It
    * deletes {@code directory} before and after.
    */
-  static long runSessions(Path directory, int roundCount) throws IOException {
+  static long runSessions(Path directory, int firmCount, int roundCount) throws IOException {
     IoUtil.delete(directory.toFile(), true);
     try (var cache = new CacheDirectory(directory)) {
-      var warmUp = new FixWarmUp(cache);
+      var warmUp = new FixWarmUp(cache, firmCount);
       for (int index = 0; index < roundCount; index++) {
         warmUp.runRound();
       }

@@ -16,7 +16,7 @@ final class GatewayWarmUpTest {
   /** A rejection or a missing report throws. */
   @Test
   void everyRequestOfTheSessionsIsAcceptedAndNoFileIsLeft() throws IOException {
-    assertThat(FixWarmUp.runSessions(directory.resolve("warm-up"), 2)).isGreaterThan(1000);
+    assertThat(FixWarmUp.runSessions(directory.resolve("warm-up"), 20, 2)).isGreaterThan(1000);
     assertThat(directory).isEmptyDirectory();
   }
 
