@@ -93,7 +93,7 @@ class KilledClusterUpgradeTest {
     List<String> rows =
         runNovara("tail", "-c", configFile, "--from", firstStep).assertSuccess().lines().toList();
     if (stored == StoredCluster.VERSION_6) {
-      assertThat(rows.stream().skip(1)).allMatch(row -> row.contains("grant_lane"));
+      assertThat(rows.stream().skip(1)).isNotEmpty().allMatch(row -> row.contains("grant_lane"));
     } else {
       assertThat(rows.get(1)).contains("set_price_band");
       assertThat(rows.stream().skip(2)).isNotEmpty().allMatch(row -> row.contains("grant_lane"));

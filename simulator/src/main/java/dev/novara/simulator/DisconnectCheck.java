@@ -35,6 +35,9 @@ final class DisconnectCheck {
 
     /** The highest final step when a sequencer of the host last found a silence, or -1. */
     long decisionStep = -1;
+
+    /** The last epoch that has made or repeated that decision. */
+    int decisionEpoch;
   }
 
   /** The final steps when a client was opened, and when it first was CONNECTED. */
@@ -182,14 +185,14 @@ final class DisconnectCheck {
   }
 
   /**
-   * During faults, only the polls on a sequencer's own host are certain to reach it. A successor on
-   * that host may repeat a decision, but not for a later registration.
+   * During faults, only the polls on a sequencer's own host are certain to reach it. Each later
+   * epoch on that host may repeat a decision once, but not for a later registration.
    */
   private void checkSilence(SequencerService sequencer, long cycleNanos) {
     PollHistory polls = updateSilence(sequencer.getHost());
     if (polls.silenceEndNanos >= cycleNanos - MAX_SCAN_AGE_NANOS) {
       polls.decisionStep = cluster.quorumCheck.getHighestFinalStep();
-    } else if (!isDecisionOpen(polls.decisionStep)) {
+    } else if (sequencer.getEpoch() <= polls.decisionEpoch || !isDecisionOpen(polls.decisionStep)) {
       throw new Violation(
           Kind.DISCONNECT,
           "%s cancels the orders of a firm that polled on its host %d ns ago, within the timeout of %d ns"
@@ -198,6 +201,7 @@ final class DisconnectCheck {
                   sequencer.getHost().getElapsedNanos() - polls.pollNanos,
                   timeoutNanos));
     }
+    polls.decisionEpoch = sequencer.getEpoch();
     decisionCountsByEpoch.merge(sequencer.getEpoch(), 1, Integer::sum);
   }
 

@@ -8,6 +8,7 @@ import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.TickSizeCodes;
 import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.ReplicaStatus;
@@ -23,8 +24,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Checks the drained records of all lanes against a running cluster that had no other clients. */
@@ -74,8 +77,12 @@ public final class ClusterCheck {
         FeedQueries.create(credentials, cluster.getFeedAddresses(), PROGRESS_TIMEOUT)) {
       waitUntilDisconnectedFirmsAreCancelled(queries);
       long finalStep = queries.getFinalStep();
+      Set<Long> tickSizeCodes =
+          cluster.gateways().stream()
+              .map(gateway -> TickSizeCodes.encodeSize(gateway.tickSize()))
+              .collect(Collectors.toSet());
       var controlChecker =
-          new ControlChecker(cluster.limits(), history.confirmedControls, findings);
+          new ControlChecker(cluster.limits(), history.confirmedControls, tickSizeCodes, findings);
       var logChecker =
           new LogChecker(venue, lanes, controlChecker, this::getHostIndex, history, findings);
       var damagedLaneChecker =

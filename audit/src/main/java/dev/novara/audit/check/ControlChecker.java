@@ -18,15 +18,21 @@ import org.jspecify.annotations.Nullable;
 final class ControlChecker {
   private final Set<ControlStep> missingInitialLimits = new HashSet<>();
   private final Deque<ControlStep> missingControls;
+  private final Set<Long> tickSizeCodes;
   private final Findings findings;
+  private long loggedTickSizeCode;
   private @Nullable ControlStep lastControl;
 
   /** The step with which this release repeats the band that an earlier one has set. */
   private @Nullable ControlStep missingBandUpgrade;
 
-  /** Consecutive {@code confirmedControls} must differ. */
+  /** Consecutive {@code confirmedControls} must differ. {@code tickSizeCodes} are the gateways'. */
   ControlChecker(
-      Map<VenueLimit, Long> initialLimits, List<ControlStep> confirmedControls, Findings findings) {
+      Map<VenueLimit, Long> initialLimits,
+      List<ControlStep> confirmedControls,
+      Set<Long> tickSizeCodes,
+      Findings findings) {
+    this.tickSizeCodes = tickSizeCodes;
     this.findings = findings;
     missingControls = new ArrayDeque<>(confirmedControls);
     initialLimits.forEach(
@@ -34,9 +40,11 @@ final class ControlChecker {
   }
 
   void checkControl(long step, ControlStep control) {
-    if (control.kind() == ControlKind.MOVE_PRICE_BAND
-        || control.kind() == ControlKind.NO_OP
-        || control.kind() == ControlKind.SET_TICK_SIZE) {
+    if (control.kind() == ControlKind.MOVE_PRICE_BAND || control.kind() == ControlKind.NO_OP) {
+      return;
+    }
+    if (control.kind() == ControlKind.SET_TICK_SIZE) {
+      checkTickSize(step, control.value());
       return;
     }
     if (step == 1 && control.kind() == ControlKind.START_VERSION) {
@@ -63,6 +71,16 @@ final class ControlChecker {
           "step %d is %s, but the next confirmed control is %s"
               .formatted(step, control, missingControls.peekFirst()));
     }
+  }
+
+  private void checkTickSize(long step, long code) {
+    if (code == loggedTickSizeCode || !tickSizeCodes.contains(code)) {
+      findings.addViolation(
+          Promise.CONTROLS,
+          "step %d sets the tick size code %d after %d, but the gateways have %s"
+              .formatted(step, code, loggedTickSizeCode, tickSizeCodes));
+    }
+    loggedTickSizeCode = code;
   }
 
   void checkRequest(long step) {

@@ -40,17 +40,27 @@ final class DisconnectTimeChecker {
      */
     long startNanos;
 
+    /** As {@link #startNanos}, for the decisions of this epoch. */
+    long epochStartNanos;
+
     /** The {@link #startNanos} at the end of each host's last epoch. */
     final Map<Integer, Long> startNanosByHost = new HashMap<>();
 
     Registration(long timeoutNanos, long startNanos) {
       this.timeoutNanos = timeoutNanos;
       this.startNanos = startNanos;
+      epochStartNanos = startNanos;
     }
   }
 
-  /** A cancel whose silence must have lasted until {@code minNanos}. */
-  private record Cancel(LogStep step, long timeoutNanos, long minNanos) {}
+  /**
+   * A cancel whose silence must have lasted until {@code minNanos}, or until {@code
+   * inheritedMinNanos} if an earlier epoch of its host can have decided it.
+   */
+  private record Cancel(LogStep step, long timeoutNanos, long minNanos, long inheritedMinNanos) {}
+
+  /** The sequencer of {@code epoch} led at least from {@code startNanos} to {@code endNanos}. */
+  private record LeadInterval(int epoch, long startNanos, long endNanos) {}
 
   /** By {@code timeNanos}, the venue had applied requests for {@code servedNanos}. */
   private record ServedTime(long timeNanos, long servedNanos) {}
@@ -62,6 +72,7 @@ final class DisconnectTimeChecker {
   private final Findings findings;
   private final Map<Integer, Registration> registrationsByFirm = new HashMap<>();
   private final List<Cancel> untimedCancels = new ArrayList<>();
+  private final Map<Integer, LeadInterval> leadsByEpoch = new HashMap<>();
   private final Map<List<Integer>, long[]> pollTimes = new HashMap<>();
   private final RemoteSilences remoteSilences = new RemoteSilences();
 
@@ -106,9 +117,12 @@ final class DisconnectTimeChecker {
     } else if (step.request().type() == OrderType.DISCONNECT_CANCEL) {
       Registration registration = registrationsByFirm.get(firm);
       if (registration != null && venue.getClientIndex(firm) != history.uncheckedLane) {
-        long decisionNanos = Math.max(registration.startNanos, marginTimes.getFirst().timeNanos);
-        long minNanos = Math.min(offerNanos - MARGIN_NANOS, decisionNanos);
-        untimedCancels.add(new Cancel(step, registration.timeoutNanos, minNanos));
+        untimedCancels.add(
+            new Cancel(
+                step,
+                registration.timeoutNanos,
+                getMinDecisionNanos(registration.epochStartNanos),
+                getMinDecisionNanos(registration.startNanos)));
       }
     } else if (result != null && !result.isReplayed()) {
       untimedCancels.forEach(cancel -> checkIsNotEarly(cancel, result.response().timeNanos()));
@@ -116,8 +130,25 @@ final class DisconnectTimeChecker {
       if (venue.isNetworkFirm(result.offer().firm())) {
         remoteSilences.addResult(result);
       }
+      leadsByEpoch.merge(
+          epoch,
+          new LeadInterval(epoch, result.response().timeNanos(), result.offer().timeNanos()),
+          (earlier, later) -> new LeadInterval(epoch, earlier.startNanos, later.endNanos));
       advanceTime(step, result.offer().timeNanos());
     }
+  }
+
+  private long getMinDecisionNanos(long startNanos) {
+    return Math.min(
+        offerNanos - MARGIN_NANOS, Math.max(startNanos, marginTimes.getFirst().timeNanos));
+  }
+
+  /** Returns whether no sequencer of the host of {@code cancel} led between the two times. */
+  private boolean isLedByOtherHost(Cancel cancel, long startNanos, long endNanos) {
+    int host = hostByEpoch.applyAsInt(cancel.step.epoch());
+    return leadsByEpoch.values().stream()
+        .filter(lead -> hostByEpoch.applyAsInt(lead.epoch) != host)
+        .anyMatch(lead -> lead.startNanos <= startNanos && endNanos <= lead.endNanos);
   }
 
   private void startEpoch(int nextEpoch) {
@@ -128,6 +159,7 @@ final class DisconnectTimeChecker {
                 hostByEpoch.applyAsInt(epoch), registration.startNanos);
           }
           registration.silentNanos = 0;
+          registration.epochStartNanos = Long.MAX_VALUE;
           registration.startNanos =
               registration.startNanosByHost.getOrDefault(
                   hostByEpoch.applyAsInt(nextEpoch), Long.MAX_VALUE);
@@ -155,7 +187,11 @@ final class DisconnectTimeChecker {
     for (int index = 0; index < times.length + 2; index++) {
       long startNanos = index < 2 ? Long.MIN_VALUE / 2 : times[index - 2];
       long endNanos = index < times.length ? Math.min(times[index], maxNanos) : maxNanos;
-      if (endNanos - startNanos >= cancel.timeoutNanos && endNanos >= cancel.minNanos) {
+      long dueNanos = startNanos + cancel.timeoutNanos;
+      if (endNanos >= dueNanos
+          && (endNanos >= cancel.minNanos
+              || (endNanos >= cancel.inheritedMinNanos
+                  && !isLedByOtherHost(cancel, dueNanos, endNanos)))) {
         return;
       }
     }
@@ -187,6 +223,7 @@ final class DisconnectTimeChecker {
     registrationsByFirm.forEach(
         (firm, registration) -> {
           registration.startNanos = Math.min(registration.startNanos, nowNanos);
+          registration.epochStartNanos = Math.min(registration.epochStartNanos, nowNanos);
           boolean isSilent =
               history.getFirmOutages(firm, venue.getClientIndex(firm)).stream()
                   .anyMatch(outage -> outage.contains(previousNanos) && outage.contains(nowNanos));

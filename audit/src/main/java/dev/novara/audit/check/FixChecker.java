@@ -130,6 +130,9 @@ final class FixChecker implements Consumer<LogStep> {
       Order order = ordersByOrderId.get(message.get(Tag.ORDER_ID));
       sessionChecker.checkReport(message, order != null && order.getLeavesQuantity() > 0);
     }
+    findings.addCount(
+        "FIX reports that a Heartbeat confirmed before a reset",
+        repeatFilter.getHeartbeatConfirmedCount());
     if (restoreChecker != null) {
       restoreChecker.finish();
     }

@@ -4,6 +4,7 @@ import dev.novara.audit.record.Entry;
 import dev.novara.audit.record.Entry.Kind;
 import dev.novara.audit.record.Entry.ResumeState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +54,12 @@ final class InheritedEntryChecker {
    */
   private final Map<Long, Entry> interruptedOpens = new HashMap<>();
 
+  /** The requests that were unanswered when a client ended inside a poll. */
+  private final Set<Entry> interruptedOffers = new HashSet<>();
+
+  /** The keys of the inherited responses and events that the present client has delivered. */
+  private final Set<Entry> deliveredKeys = new HashSet<>();
+
   private final Set<Entry> revokedRanges = new HashSet<>();
   private @Nullable Entry lastInterruptedOpen;
   private Entry open = Entry.createOpen(0, 0, 0, 0, true);
@@ -95,12 +102,15 @@ final class InheritedEntryChecker {
     }
   }
 
-  /** Takes the OPEN at {@code index}. */
-  void startClient(int index) {
+  /** Takes the OPEN at {@code index}, and the unanswered {@code offers} since the last resume. */
+  void startClient(int index, Collection<Entry> offers) {
     Entry nextOpen = entries.get(index);
     if (nextOpen.flags() == 0 && index > 0) {
       lastInterruptedOpen = interruptedOpens.computeIfAbsent(open.step(), _ -> open);
+      interruptedOffers.addAll(offers);
+      interruptedOffers.addAll(unansweredOffers.values());
     }
+    deliveredKeys.clear();
     entries
         .subList((int) nextOpen.detail(), index)
         .forEach(entry -> interruptedCallbacks.putIfAbsent(createKey(entry), entry));
@@ -151,11 +161,13 @@ final class InheritedEntryChecker {
         && !originals.containsKey(key)
         && (entry.kind() == Kind.EVENT ? interruptedOpen != null : isAnswerToOffer(entry))) {
       Entry predecessor =
-          entry.kind() == Kind.EVENT ? interruptedOpen : unansweredOffers.get(entry.sequence());
+          entry.kind() == Kind.EVENT ? interruptedOpen : unansweredOffers.remove(entry.sequence());
       original = entry.copyAs(entry.kind(), Objects.requireNonNull(predecessor).timeNanos());
     }
     if (original == null) {
       reporter.accept(Promise.CALLBACKS, "no interrupted poll can have stored " + entry);
+    } else if (!deliveredKeys.add(key)) {
+      reporter.accept(Promise.CALLBACKS, "the client has already delivered " + entry);
     }
     originals.putIfAbsent(key, original == null ? entry : original);
     return true;
@@ -164,8 +176,8 @@ final class InheritedEntryChecker {
   private boolean isAnswerToOffer(Entry response) {
     Entry offer = unansweredOffers.get(response.sequence());
     return offer != null
-        && offer.firm() == response.firm()
-        && offer.orderId() == response.orderId();
+        && interruptedOffers.contains(offer)
+        && LaneChecker.describesRequest(response, offer);
   }
 
   private boolean isRevokedBeforeReplay(int eventIndex) {

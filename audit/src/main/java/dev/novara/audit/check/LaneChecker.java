@@ -308,7 +308,7 @@ final class LaneChecker {
     if (outcome.kind() == Kind.FINAL) {
       findings.addCount("final rejections after a resume", 1);
       checkIsNotLost(outcome, original);
-      insertFinalResult(new Result(replay.removeUnresolvedOffer(original), original, false));
+      insertFinalResult(replay.removeUnresolvedOffer(original), original);
       lastFinalStep = Math.max(lastFinalStep, outcome.step());
     } else {
       findings.addCount("revocations after a resume", 1);
@@ -323,14 +323,20 @@ final class LaneChecker {
   }
 
   /** The replay can be ahead of the outcome of a result that it omits. */
-  private void insertFinalResult(Result result) {
+  private void insertFinalResult(@Nullable Entry offer, Entry response) {
     Deque<Result> laterResults = new ArrayDeque<>();
-    while (getLastResultStep() > result.response().step()) {
+    while (getLastResultStep() > response.step()) {
       laterResults.addFirst(finalResults.removeLast());
     }
-    // An interrupted poll can have reported this outcome too.
-    if (getLastResultStep() < result.response().step()) {
-      finalResults.add(result);
+    if (getLastResultStep() == response.step() && !finalResults.isEmpty()) {
+      // An interrupted poll can have reported this outcome too.
+      if (!finalResults.getLast().response().hasSameContent(response)) {
+        report(Promise.P5, response + " has the step of the final " + finalResults.getLast());
+      }
+    } else if (offer == null) {
+      report(Promise.P6, response + " is final, but no such request was open");
+    } else {
+      finalResults.add(new Result(offer, response, false));
     }
     finalResults.addAll(laterResults);
   }
@@ -359,7 +365,7 @@ final class LaneChecker {
   }
 
   private void checkOpen(Entry open) {
-    inherited.startClient(index);
+    inherited.startClient(index, unansweredOffers);
     openNanos = open.timeNanos();
     hasMoved |= open.step() != entries.getFirst().step();
     // The client notes an outcome before its callback, and reports no delay for it afterwards. A
@@ -422,10 +428,7 @@ final class LaneChecker {
     if (offer == null) {
       return;
     }
-    if (offer.firm() != response.firm()
-        || offer.orderId() != response.orderId()
-        || offer.price() != response.price()
-        || offer.quantity() != response.quantity()) {
+    if (!describesRequest(response, offer)) {
       report(Promise.P1, response + " describes another request than " + offer);
     }
     ResponseStatus status = STATUSES[response.type()];
@@ -440,6 +443,13 @@ final class LaneChecker {
     var result = new Result(offer, response, false);
     openResults.put(response.sequence(), result);
     undelayedResults.add(result);
+  }
+
+  static boolean describesRequest(Entry response, Entry offer) {
+    return offer.firm() == response.firm()
+        && offer.orderId() == response.orderId()
+        && offer.price() == response.price()
+        && offer.quantity() == response.quantity();
   }
 
   private static ResponseStatus getExpectedStatus(int resultCode) {

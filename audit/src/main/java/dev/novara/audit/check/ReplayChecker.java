@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what a client replays from a resume step: first the final results and events that the lane
@@ -54,13 +55,12 @@ final class ReplayChecker {
     return unresolvedCounts.values().stream().mapToLong(Integer::longValue).sum();
   }
 
-  /** Returns the offer of an inherited {@code response}, whose outcome needs no replay. */
-  Entry removeUnresolvedOffer(Entry response) {
+  /** Returns the offer of an inherited {@code response}, whose outcome needs no replay, or null. */
+  @Nullable Entry removeUnresolvedOffer(Entry response) {
     Entry offer = offersBySequence.remove(response.sequence());
-    if (offer == null) {
-      return response;
+    if (offer != null) {
+      unresolvedCounts.merge(createKey(offer.toRequest()), -1, Integer::sum);
     }
-    unresolvedCounts.merge(createKey(offer.toRequest()), -1, Integer::sum);
     return offer;
   }
 

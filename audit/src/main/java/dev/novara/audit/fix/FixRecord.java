@@ -25,6 +25,7 @@ public record FixRecord(
   private static final int LOGON_REQUEST_NANOS_TAG = 9001;
   private static final int LOGON_KIND_TAG = 9002;
   private static final int LOGON_GATEWAY_TAG = 9003;
+  private static final int CONFIRMED_COUNT_TAG = 9004;
 
   public static boolean isLogon(FixMessage message) {
     return message.getType().equals("A");
@@ -47,13 +48,24 @@ public record FixRecord(
     return logon.getInt(LOGON_GATEWAY_TAG);
   }
 
+  /** Returns how many of the first reports, without the markers, a Heartbeat has confirmed. */
+  public static long getConfirmedCount(FixMessage logon) {
+    return logon.getLong(CONFIRMED_COUNT_TAG);
+  }
+
   public void addLogon(long requestNanos, long nowNanos, LogonKind kind, int gatewayIndex) {
+    addLogon(requestNanos, nowNanos, kind, gatewayIndex, 0);
+  }
+
+  public void addLogon(
+      long requestNanos, long nowNanos, LogonKind kind, int gatewayIndex, long confirmedCount) {
     FixMessage logon =
         FixMessage.create("A")
             .set(LOGON_NANOS_TAG, nowNanos)
             .set(LOGON_REQUEST_NANOS_TAG, requestNanos)
             .set(LOGON_KIND_TAG, kind)
-            .set(LOGON_GATEWAY_TAG, gatewayIndex);
+            .set(LOGON_GATEWAY_TAG, gatewayIndex)
+            .set(CONFIRMED_COUNT_TAG, confirmedCount);
     requests.add(logon);
     reports.add(logon);
   }

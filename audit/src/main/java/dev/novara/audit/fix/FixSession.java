@@ -45,7 +45,8 @@ final class FixSession {
   }
 
   interface LogonConsumer {
-    void accept(long requestNanos, long replyNanos, LogonKind kind, int gatewayIndex);
+    void accept(
+        long requestNanos, long replyNanos, LogonKind kind, int gatewayIndex, long confirmedCount);
   }
 
   private final int firm;
@@ -73,9 +74,18 @@ final class FixSession {
   /** The NextExpectedMsgSeqNum of the last Logon, or 0. */
   private long logonExpectedNumber;
 
+  private long reportCount;
+
+  /** The count of reports whose confirmation by a Heartbeat the gateway is known to have stored. */
+  private long confirmedCount;
+
+  /** Whether either side has resent on this connection. A Heartbeat can then confirm nothing. */
+  private boolean hasResend;
+
   /**
    * {@code reportConsumer} gets each application message once, in order. {@code logonConsumer} gets
-   * the times of each confirmed Logon and of its reply, its kind and its gateway.
+   * the times of each confirmed Logon and of its reply, its kind, its gateway and the count of
+   * confirmed reports.
    */
   FixSession(
       int firm,
@@ -125,10 +135,12 @@ final class FixSession {
     logonRequestNanos = receiveNanos;
     gapEndNumber = 0;
     isResetRequested = false;
+    hasResend = false;
     FixMessage logon =
         FixMessage.create("A")
             .set(Tag.ENCRYPT_METHOD, 0)
-            .set(Tag.HEART_BT_INT, 30)
+            // With 1 s, the gateway asks for confirmations within a session.
+            .set(Tag.HEART_BT_INT, Venue.hasCancelOnDisconnect(firm) || firm / 2 % 2 == 0 ? 30 : 1)
             .set(Tag.PASSWORD, password)
             .set(Tag.CANCEL_ON_DISCONNECT, Venue.hasCancelOnDisconnect(firm) ? "Y" : "N");
     if (reset == Reset.DUE) {
@@ -211,6 +223,7 @@ final class FixSession {
       disconnect();
       return;
     }
+    hasResend |= number != nextExpectedNumber || type.equals("2");
     if (number < nextExpectedNumber) {
       checkRepeat(message, number);
       return;
@@ -223,13 +236,24 @@ final class FixSession {
     switch (type) {
       case "A" -> {
         state = State.LOGGED_ON;
-        logonConsumer.accept(logonRequestNanos, receiveNanos, getLogonKind(number), gatewayIndex);
+        logonConsumer.accept(
+            logonRequestNanos, receiveNanos, getLogonKind(number), gatewayIndex, confirmedCount);
         reset = Reset.NONE;
         hasConfirmedLogout = false;
         gapEndNumber = Math.min(gapEndNumber, number);
       }
-      case "1" ->
-          sendMessage(FixMessage.create("0").set(Tag.TEST_REQ_ID, message.get(Tag.TEST_REQ_ID)));
+      case "0" -> {
+        if (!hasResend && !message.get(Tag.TEST_REQ_ID).isEmpty()) {
+          confirmedCount = message.getLong(Tag.TEST_REQ_ID);
+        }
+      }
+      case "1" -> {
+        sendMessage(FixMessage.create("0").set(Tag.TEST_REQ_ID, message.get(Tag.TEST_REQ_ID)));
+        if (state == State.LOGGED_ON && !hasResend) {
+          // Its answer shows that the gateway has stored that Heartbeat.
+          sendMessage(FixMessage.create("1").set(Tag.TEST_REQ_ID, reportCount));
+        }
+      }
       case "2" -> {
         // The gateway would drop the requests that it asks for after its Logout.
         isResetRequested = false;
@@ -259,7 +283,8 @@ final class FixSession {
   /** A confirmed Logon is recorded without a reset, which the checker rejects. */
   private void handleReplyAfterRestore(FixMessage message) {
     if (message.getType().equals("A")) {
-      logonConsumer.accept(logonRequestNanos, receiveNanos, LogonKind.PLAIN, gatewayIndex);
+      logonConsumer.accept(
+          logonRequestNanos, receiveNanos, LogonKind.PLAIN, gatewayIndex, confirmedCount);
       reset = Reset.DUE;
     } else if (message.get(Tag.TEXT).contains(RESET_DEMAND)) {
       reset = Reset.DUE;
@@ -283,11 +308,13 @@ final class FixSession {
       case "3" -> {
         FixMessage request = sentRequests.get(message.getLong(Tag.REF_SEQ_NUM));
         if (request != null) {
+          reportCount++;
           reportConsumer.accept(message.set(Tag.CL_ORD_ID, request.get(Tag.CL_ORD_ID)));
         }
       }
       default -> {
         receivedReports.put(number, message);
+        reportCount++;
         reportConsumer.accept(message);
       }
     }
@@ -327,6 +354,7 @@ final class FixSession {
   }
 
   private void sendResendRequest(long firstNumber, long lastNumber) throws IOException {
+    hasResend = true;
     sendMessage(
         FixMessage.create("2").set(Tag.BEGIN_SEQ_NO, firstNumber).set(Tag.END_SEQ_NO, lastNumber));
   }

@@ -12,7 +12,9 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.TickSizeCodes;
 import dev.novara.protocol.VenueLimit;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.Set;
 @SuppressWarnings("EnumOrdinal") // Entries store ordinals.
 abstract class CorrectHistory {
   static final Venue VENUE = new Venue(1, 4, 10, 5_000, 10_000_000, 0);
+  static final long TICK_SIZE_CODE = TickSizeCodes.encodeSize(BigDecimal.ONE);
   static final Request SELL = new Request(0, OrderType.LIMIT, OrderFlags.SELL, 1, 0, 100, 5);
   static final Request BUSY_BUY = new Request(1, OrderType.LIMIT, OrderFlags.BUY, 2, 0, 90, 1);
   static final Request REVOKED_BUY = new Request(2, OrderType.IOC, OrderFlags.BUY, 1, 0, 100, 1);
@@ -92,7 +95,7 @@ abstract class CorrectHistory {
   }
 
   ControlChecker createControlChecker() {
-    return new ControlChecker(initialLimits, confirmedControls, findings);
+    return new ControlChecker(initialLimits, confirmedControls, Set.of(TICK_SIZE_CODE), findings);
   }
 
   void insertAfter(Entry predecessor, Entry... insertions) {

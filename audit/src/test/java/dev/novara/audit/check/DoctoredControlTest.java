@@ -45,6 +45,21 @@ class DoctoredControlTest extends CorrectHistory {
   }
 
   @Test
+  void acceptsTheTickSizeOfAGatewayOnlyOnce() {
+    var control = new ControlStep(ControlKind.SET_TICK_SIZE, 0, 0, TICK_SIZE_CODE);
+    appendControl(0, control);
+    assertThat(checkHistory()).isEmpty();
+    appendControl(0, control);
+    assertThat(checkHistory()).containsExactly(Promise.CONTROLS);
+  }
+
+  @Test
+  void rejectsATickSizeThatNoGatewayHas() {
+    appendControl(0, new ControlStep(ControlKind.SET_TICK_SIZE, 0, 0, TICK_SIZE_CODE + 1));
+    assertThat(checkHistory()).containsExactly(Promise.CONTROLS);
+  }
+
+  @Test
   void rejectsADecreasingStepTime() {
     setBand(1_000, 5);
     setBand(999, 6);

@@ -123,6 +123,24 @@ class DoctoredDisconnectTest extends CorrectHistory {
     assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isEarly);
   }
 
+  /** Its silence on host 0 reaches the timeout at 2,680 ms, while epoch 2 leads. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true"})
+  void rejectsAnEarlierDecisionIfAnotherHostLed(int secondEpochHost, boolean isEarly) {
+    var checker =
+        new DisconnectTimeChecker(
+            VENUE, _ -> polls, epoch -> epoch == 2 ? secondEpochHost : 0, history, findings);
+    addPollsWithGap(2_180, 2_800);
+    checker.checkStep(createRegistration(FIRM), null);
+    applyRequests(checker, 1, 0, 2_500);
+    applyRequests(checker, 2, 2_600, 2_900);
+    applyRequests(checker, 3, 5_500, 5_600);
+    checker.checkStep(new LogStep(1, 3, CANCEL, RESTS), null);
+    applyRequests(checker, 3, 5_600, 5_700);
+
+    assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isEarly);
+  }
+
   /** The firm polls on the new sequencer's host from 2,600 ms. It was never silent. */
   @Test
   void rejectsACancelOfAFirmThatMovedDuringAFailover() {
@@ -331,9 +349,14 @@ class DoctoredDisconnectTest extends CorrectHistory {
   }
 
   private void applyRequests(int epoch, int startMillis, int endMillis) {
+    applyRequests(timeChecker, epoch, startMillis, endMillis);
+  }
+
+  private static void applyRequests(
+      DisconnectTimeChecker checker, int epoch, int startMillis, int endMillis) {
     for (int millis = startMillis; millis < endMillis; millis += 10) {
       Entry offer = Entry.createOffer(millis * MILLISECOND, 0, SELL);
-      timeChecker.checkStep(new LogStep(1, epoch, SELL, RESTS), new Result(offer, offer, false));
+      checker.checkStep(new LogStep(1, epoch, SELL, RESTS), new Result(offer, offer, false));
     }
   }
 

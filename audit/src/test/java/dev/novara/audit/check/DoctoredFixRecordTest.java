@@ -35,6 +35,7 @@ class DoctoredFixRecordTest {
       List.of(new OpenOrders.Order(2, OrderFlags.BUY, 101, 9));
 
   private long lastKeptStep = Long.MAX_VALUE;
+  private long confirmedCount;
 
   @Test
   void acceptsTheCorrectReports() {
@@ -103,6 +104,15 @@ class DoctoredFixRecordTest {
   }
 
   @Test
+  void rejectsTheRepeatOfAReportThatAHeartbeatHasConfirmed() {
+    addRepeats("RESET 1 2 3");
+    confirmedCount = 1;
+    assertThat(checkReports()).isEmpty();
+    confirmedCount = 2;
+    assertThat(checkReports()).containsExactly(Promise.FIX);
+  }
+
+  @Test
   void rejectsARepeatWithoutPossResendAfterAReset() {
     reports.addAll(List.of("RESET", reports.get(1)));
     assertThat(checkReports()).containsExactly(Promise.FIX);
@@ -145,7 +155,7 @@ class DoctoredFixRecordTest {
       if (text.contains("=")) {
         record.reports().add(FixMessage.parse(text));
       } else {
-        record.addLogon(0, 0, FixRecord.LogonKind.valueOf(text), 0);
+        record.addLogon(0, 0, FixRecord.LogonKind.valueOf(text), 0, confirmedCount);
       }
     }
     var history = new RunHistory();

@@ -7,7 +7,10 @@ import dev.novara.audit.record.Entry.Kind;
 import dev.novara.audit.record.Entry.ResumeState;
 import dev.novara.audit.record.Request;
 import dev.novara.audit.record.Venue;
+import dev.novara.client.ResponseStatus;
 import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +25,7 @@ class DoctoredReplayTest extends CorrectHistory {
   private static final Entry REPLAYED_FILL_FINAL = REPLAYED_FILL.copyAs(Kind.EVENT_FINAL, 0);
   private static final Entry RESUMED = Entry.createMarker(Kind.RESUMED, 0, 0, 1);
   private static final Entry STEPS_REVOKED = Entry.createStepsRevoked(0, 1, 2, 2);
+  private static final Entry STORED_RESPONSE = createRestingResponse(BUSY_BUY, 3);
   private static final Entry SELLER_POSITION = createPosition(0, -2);
   private static final Entry SELLER_ORDER =
       new Entry(Kind.TRACKED_ORDER, 0, 0, 0, 0, OrderFlags.SELL, 1, 0, 100, 3, 0, 0, 0);
@@ -87,6 +91,46 @@ class DoctoredReplayTest extends CorrectHistory {
     assertThat(checkHistory()).isEmpty();
     markLastPollComplete();
     assertThat(checkHistory()).containsExactly(Promise.CALLBACKS);
+  }
+
+  @Test
+  void acceptsAFirstResponseAfterAResumeOnlyFromAnInterruptedPoll() {
+    addStoredResponses(STORED_RESPONSE);
+    assertThat(checkHistory()).isEmpty();
+    markLastPollComplete();
+    assertThat(checkHistory()).containsExactly(Promise.CALLBACKS);
+  }
+
+  @Test
+  void rejectsAStoredResponseWithAnotherPrice() {
+    var request = new Request(BUSY_BUY.firm(), OrderType.LIMIT, 0, BUSY_BUY.orderId(), 0, 91, 1);
+    addStoredResponses(createRestingResponse(request, 3));
+    assertThat(checkHistory()).containsExactly(Promise.CALLBACKS);
+  }
+
+  @Test
+  void rejectsTwoStoredResponsesToOneRequest() {
+    addStoredResponses(STORED_RESPONSE, createRestingResponse(BUSY_BUY, 4));
+    assertThat(checkHistory()).containsExactly(Promise.CALLBACKS);
+  }
+
+  @Test
+  void rejectsASecondDeliveryByTheResumedClient() {
+    entries.remove(REVOCATION);
+    entries.addAll(entries.indexOf(REPLAYED_SELL), List.of(REVOKED_RESPONSE, REVOCATION));
+    entries.set(entries.indexOf(RESUMED) + 1, Entry.createOpen(0, 4, 0, 0, false));
+    assertThat(checkHistory()).isEmpty();
+    entries.add(entries.indexOf(REVOCATION), REVOKED_RESPONSE);
+    assertThat(checkHistory()).containsExactly(Promise.CALLBACKS);
+  }
+
+  @Test
+  void rejectsAFinalRejectionWithTheStepOfAnotherResult() {
+    Entry rejection =
+        createResponse(4, BUSY_BUY, ResponseStatus.REJECTED, ResultCode.RATE_LIMIT, 0, 0, 1, 1);
+    addStoredResponses(rejection);
+    replaceEntry(rejection.copyAs(Kind.REVOKED, 0), rejection.copyAs(Kind.FINAL, 0));
+    assertThat(checkHistory()).containsExactly(Promise.P5);
   }
 
   @Test
@@ -186,7 +230,24 @@ class DoctoredReplayTest extends CorrectHistory {
 
   private void markLastPollComplete() {
     int resumeIndex = entries.indexOf(RESUMED);
-    entries.set(resumeIndex + 1, Entry.createOpen(0, 0, 0, resumeIndex, true));
+    long sequence = entries.get(resumeIndex + 1).sequence();
+    entries.set(resumeIndex + 1, Entry.createOpen(0, sequence, 0, resumeIndex, true));
+  }
+
+  /**
+   * The first client leaves request 4 unanswered. The next one delivers and revokes each response.
+   */
+  private void addStoredResponses(Entry... responses) {
+    entries.add(entries.indexOf(RESUMED), Entry.createOffer(0, 4, BUSY_BUY));
+    entries.set(entries.indexOf(RESUMED) + 1, Entry.createOpen(0, 5, 0, 0, false));
+    for (Entry response : responses) {
+      entries.addAll(
+          entries.indexOf(REPLAYED_SELL), List.of(response, response.copyAs(Kind.REVOKED, 0)));
+    }
+  }
+
+  private static Entry createRestingResponse(Request request, long step) {
+    return createResponse(4, request, ResponseStatus.ACCEPTED, ResultCode.RESTING, 0, 1, 2, step);
   }
 
   private static Entry createPosition(int firm, long position) {

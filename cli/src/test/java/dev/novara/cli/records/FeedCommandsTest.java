@@ -32,8 +32,9 @@ class FeedCommandsTest {
     Path certificate = directory.resolve("certificate");
     var options =
         new LocalClusterOptions(new VenueSettings(2, 4, 1_000), CpuLayout.createSleeping());
-    try (LocalCluster cluster = LocalCluster.start(options.setSnapshotIntervalSteps(1))) {
+    try (LocalCluster cluster = LocalCluster.start(options.setSnapshotIntervalSteps(2))) {
       configFile = cluster.getConfigFile();
+      runCommand("prune").assertUserError("0 synced replicas report a snapshot");
       runCommand("order", "--firm=0", "--side=sell", "--price=100", "--quantity=5").assertSuccess();
       runCommand("order", "--firm=1", "--side=buy", "--price=101", "--quantity=7").assertSuccess();
 
