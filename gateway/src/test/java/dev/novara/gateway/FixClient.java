@@ -16,16 +16,21 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.agrona.CloseHelper;
@@ -37,6 +42,19 @@ import quickfix.Message;
  */
 public final class FixClient implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 60_000;
+
+  static {
+    // On a busy host, a new JVM would use up the time to log on after it has connected.
+    FixMessages.createReceivedMessage("35=A 49=FIRM0 34=1");
+    try {
+      SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+      engine.setUseClientMode(true);
+      engine.wrap(
+          ByteBuffer.allocate(0), ByteBuffer.allocate(engine.getSession().getPacketBufferSize()));
+    } catch (NoSuchAlgorithmException | SSLException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
 
   public final int firm;
 
@@ -213,14 +231,12 @@ public final class FixClient implements AutoCloseable {
   private Message readLogonReply() throws Exception {
     try {
       return readMessage();
-    } catch (EOFException exception) {
+    } catch (EOFException | SocketException exception) {
       Path logFile = directory.resolveSibling(directory.getFileName() + ".log");
       List<String> lines = Files.exists(logFile) ? Files.readAllLines(logFile) : List.of();
       throw new EOFException(
           "%s; the gateway's log ends with %s"
-              .formatted(
-                  exception.getMessage(),
-                  lines.subList(Math.max(0, lines.size() - 3), lines.size())));
+              .formatted(exception, lines.subList(Math.max(0, lines.size() - 3), lines.size())));
     }
   }
 
