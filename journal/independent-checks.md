@@ -208,6 +208,30 @@ jcstress pins its threads to CPUs 0 and 1 whatever `taskset` says. It shared the
 
 Not run on this commit: the five largest Spin searches, the audit's damaged lane, a restore with prunes, a spinning restore or upgrade, a recorded load of 40M requests/s, separate machines, real power loss, and a drop copy during faults.
 
+## Tests and checks that could not fail
+
+Each of these fixes was reverted in a copy of one class, to see whether its test fails.
+
+| Test | Reverted | Result |
+|---|---|---|
+| `ApplierLagTest` | The limit, the spare replicas, their selection, and the minimum rate | Each fails one to four cases. |
+| The same | The rate during a pause | **Passed**, because its load was below the minimum rate. A second load now fails. |
+| `ApplierReportTest` | The copy of a vote's report | Fails |
+| `LaggingStandbyHandoverTest` | The wait of a retired sequencer | Fails |
+| `CpuExchangeTest` | The load by shedding, and the standby's offer | Each fails. |
+| `LazyLinkTest`, the thin best level | The leaves that a review always reads | **Passed**, because it ended before the review. It now has 1,000 commits, and fails. |
+
+These checks had accepted more than the manual permits. Each now rejects a doctored record or a planted bug.
+
+| Check | Had accepted | Requires now |
+|---|---|---|
+| A cancel that an earlier epoch of the host decided, in the audit | A silence while another host led | That its host can have led when the timeout had passed |
+| The same in the simulator | Any number of repeats | One repeat in each later epoch |
+| `set_tick_size` | Any such step | A gateway's size, which differs from the logged one |
+| A first response after a resume | Any for the firm and id of an unanswered request | An interrupted poll, the request's price and quantity, and one delivery by each client |
+| A final rejection after a resume | One with the step of another result, or without a request | The same result again, or an open request |
+| A repeated FIX report | One that a Heartbeat within a session had confirmed | Some firms have HeartBtInt 1, and follow each Heartbeat with a TestRequest, whose answer shows that it is stored. |
+
 ## Gaps that a review of the checks found
 
 Models that had written none of these changes read them. Two gaps in the checks of a resume are [closed](bugs/audit-rejects-revocation-of-undelivered-event.md). These remain:

@@ -175,8 +175,11 @@ final class LazyLinkTest {
   void thinBestLevelDoesNotMoveTheHorizonPastTheLongQueueBehindIt() {
     addAsks(0, NEAR_PRICE + 5, FAR_ORDER_COUNT);
     addAsks(0, NEAR_PRICE - 1, 1);
-    addAsks(FAR_FIRM, FAR_PRICE, 8 * FAR_ORDER_COUNT);
-    assertThat(PriceTrie.toPrice((int) book.getLinker().getHorizon(SELL))).isEqualTo(NEAR_PRICE);
+    // A review and an extension take many commits.
+    for (int count = 0; count < 1000; count++) {
+      addAsks(FAR_FIRM, FAR_PRICE, 16);
+      assertThat(PriceTrie.toPrice((int) book.getLinker().getHorizon(SELL))).isEqualTo(NEAR_PRICE);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.Response;
+import dev.novara.client.RevokedSteps;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.platform.grant.LaneGrant;
@@ -93,7 +94,8 @@ class KilledClusterUpgradeTest {
     List<String> rows =
         runNovara("tail", "-c", configFile, "--from", firstStep).assertSuccess().lines().toList();
     if (stored == StoredCluster.VERSION_6) {
-      assertThat(rows.stream().skip(1)).isNotEmpty().allMatch(row -> row.contains("grant_lane"));
+      // Its log already has both, so only the header is printed.
+      assertThat(rows).singleElement().asString().startsWith("step,");
     } else {
       assertThat(rows.get(1)).contains("set_price_band");
       assertThat(rows.stream().skip(2)).isNotEmpty().allMatch(row -> row.contains("grant_lane"));
@@ -122,6 +124,10 @@ class KilledClusterUpgradeTest {
           public void onRevoked(Response response) {
             outcomes.add("revoked " + response.getClientOrderId());
           }
+
+          /** The stored files are of another boot. Each must still give its outcomes. */
+          @Override
+          public void onStepsRevoked(RevokedSteps steps) {}
 
           @Override
           public void onEventFinal(OrderEvent event) {

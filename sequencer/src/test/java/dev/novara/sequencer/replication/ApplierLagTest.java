@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An active sequencer and five appliers, in ticks of 50 us. A vote follows every millisecond. */
 final class ApplierLagTest {
@@ -141,15 +143,17 @@ final class ApplierLagTest {
     assertThat(runMillis(1000, 4_000_000)).isEqualTo(4_000_000);
   }
 
-  @Test
-  void aPauseForASnapshotCostsANormalLoadNothing() {
+  /** The higher rate exceeds the third of the median speed that a starved replica leaves. */
+  @ParameterizedTest
+  @ValueSource(longs = {4_000_000, 6_000_000})
+  void aPauseForASnapshotCostsANormalLoadNothing(long rate) {
     first.hasGateway = true;
-    runMillis(1000, 4_000_000);
+    runMillis(1000, rate);
 
     first.isPaused = true;
-    assertThat(runMillis(400, 4_000_000)).isEqualTo(1_600_000);
+    assertThat(runMillis(400, rate)).isEqualTo(rate * 400 / 1000);
     first.isPaused = false;
-    assertThat(runMillis(1000, 4_000_000)).isEqualTo(4_000_000);
+    assertThat(runMillis(1000, rate)).isEqualTo(rate);
   }
 
   /** Returns the count of admitted steps. */
