@@ -16,6 +16,9 @@ final class RequestGenerator {
   private static final int[] EXTREME_VALUES = {0, -1, 1, Integer.MAX_VALUE, Integer.MIN_VALUE};
 
   private final SplittableRandom random;
+  /** Every third client uses ids near the maximum, which no double or packed word can hold. */
+  private static final long LARGE_ID_OFFSET = Long.MAX_VALUE - (1L << 50);
+
   private final Venue venue;
   private final int[] firms;
   private final boolean sendsAmends;
@@ -27,7 +30,7 @@ final class RequestGenerator {
   RequestGenerator(Venue venue, int lane, long seed, long firstOrderId) {
     this.venue = venue;
     random = new SplittableRandom(seed);
-    nextOrderId = firstOrderId;
+    nextOrderId = firstOrderId + (lane % 3 == 1 ? LARGE_ID_OFFSET : 0);
     firms = venue.getFirms(lane);
     sendsAmends = !Venue.hasResumePoint(lane);
     targetsByFirm = new long[venue.firmCount()][TARGET_COUNT];
