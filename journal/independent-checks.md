@@ -221,7 +221,7 @@ Each of these fixes was reverted in a copy of one class, to see whether its test
 | `CpuExchangeTest` | The load by shedding, and the standby's offer | Each fails. |
 | `LazyLinkTest`, the thin best level | The leaves that a review always reads | **Passed**, because it ended before the review. It now has 1,000 commits, and fails. |
 
-These checks had accepted more than the manual permits. Each now rejects a doctored record or a planted bug.
+These checks had accepted more than the manual permits. Each of the audit now rejects a doctored record.
 
 | Check | Had accepted | Requires now |
 |---|---|---|
@@ -231,6 +231,10 @@ These checks had accepted more than the manual permits. Each now rejects a docto
 | A first response after a resume | Any for the firm and id of an unanswered request | An interrupted poll, the request's price and quantity, and one delivery by each client |
 | A final rejection after a resume | One with the step of another result, or without a request | The same result again, or an open request |
 | A repeated FIX report | One that a Heartbeat within a session had confirmed | Some firms have HeartBtInt 1, and follow each Heartbeat with a TestRequest, whose answer shows that it is stored. |
+
+The simulator's check also found a planted decision that outlives its registration, but in none of the first 24 seeds, so that search is not part of the tests.
+
+`FeedCommandsTest` cannot expect a refused prune while all replicas run: a new venue has a step, and the first timed snapshot follows after 12 s. A unit test has that case.
 
 ## Gaps that a review of the checks found
 

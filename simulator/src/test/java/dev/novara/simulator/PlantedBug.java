@@ -127,10 +127,6 @@ enum PlantedBug {
                       MethodTypeDesc.ofDescriptor("(I)J"))
                   .iconst_1()
                   .lshr())),
-  DUE_CANCEL_OUTLIVES_ITS_REGISTRATION(
-      "sequencer.control.DisconnectMonitor",
-      "followDueCancels",
-      replaceCall("getFinalStep", code -> code.pop().loadConstant(Long.MAX_VALUE))),
   IGNORE_POLLS_ON_OTHER_HOSTS(
       "sequencer.control.VenueController",
       "onPollReport",

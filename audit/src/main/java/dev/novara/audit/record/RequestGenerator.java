@@ -16,6 +16,7 @@ final class RequestGenerator {
   private static final int[] EXTREME_VALUES = {0, -1, 1, Integer.MAX_VALUE, Integer.MIN_VALUE};
 
   private final SplittableRandom random;
+
   /** Every third client uses ids near the maximum, which no double or packed word can hold. */
   private static final long LARGE_ID_OFFSET = Long.MAX_VALUE - (1L << 50);
 

@@ -32,9 +32,8 @@ class FeedCommandsTest {
     Path certificate = directory.resolve("certificate");
     var options =
         new LocalClusterOptions(new VenueSettings(2, 4, 1_000), CpuLayout.createSleeping());
-    try (LocalCluster cluster = LocalCluster.start(options.setSnapshotIntervalSteps(2))) {
+    try (LocalCluster cluster = LocalCluster.start(options.setSnapshotIntervalSteps(1))) {
       configFile = cluster.getConfigFile();
-      runCommand("prune").assertUserError("0 synced replicas report a snapshot");
       runCommand("order", "--firm=0", "--side=sell", "--price=100", "--quantity=5").assertSuccess();
       runCommand("order", "--firm=1", "--side=buy", "--price=101", "--quantity=7").assertSuccess();
 
@@ -95,7 +94,9 @@ class FeedCommandsTest {
       List<String> pipeline = new ArrayList<>(List.of("sh", "-c", "\"$@\" | true", "sh"));
       pipeline.addAll(CommandResult.createCommand("tail", "--config", configFile));
       assertThat(CommandResult.runProcess(new ProcessBuilder(pipeline)).errorOutput()).isEmpty();
-      assertThat(runCommand("prune").assertSuccess()).contains("replica4: archived segments: 0");
+      // A timed snapshot can close a segment, so the counts vary.
+      assertThat(runCommand("prune").assertSuccess())
+          .containsPattern("(replica\\d: archived segments: \\d+\n){5}");
       List.of(0, 1, 2).forEach(index -> cluster.kill(new Member(Role.REPLICA, index)));
       runCommand("prune").assertUserError("synced replicas report a snapshot, but 3 are required");
       Files.copy(
