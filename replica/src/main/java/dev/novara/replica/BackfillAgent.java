@@ -297,7 +297,7 @@ final class BackfillAgent implements Agent, AutoCloseable {
             head);
         return 1;
       }
-      if (!prepender.canLink()) {
+      if (!directory.prepareBackfillLink(prepender)) {
         return workCount;
       }
       boolean isLinked = directory.completeBackfill(prepender);

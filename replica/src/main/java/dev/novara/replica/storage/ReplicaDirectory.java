@@ -50,6 +50,9 @@ public final class ReplicaDirectory implements AutoCloseable {
   /** The log's first segment once a backfill is complete. The flushing thread records it. */
   private volatile @Nullable Segment backfilledSegment;
 
+  /** The last block before a backfill that waits for the flushing thread to record it, or 0. */
+  private volatile long unrecordedPrunedIndex;
+
   private volatile long abandonedBlockIndex;
 
   // The flushing thread keeps these across a full disk.
@@ -327,11 +330,23 @@ public final class ReplicaDirectory implements AutoCloseable {
   }
 
   /**
+   * Returns whether {@link #completeBackfill} may follow. The flushing thread first records the
+   * earlier blocks as pruned, because a start would otherwise take them for lost ones.
+   */
+  public boolean prepareBackfillLink(LogPrepender prepender) {
+    if (!prepender.canLink()) {
+      return false;
+    }
+    long baseIndex = prepender.getFirstSegment().base().blockIndex();
+    boolean isRecorded = baseIndex < metadata.getBounds().firstBlockIndex();
+    unrecordedPrunedIndex = isRecorded ? 0 : baseIndex;
+    return isRecorded;
+  }
+
+  /**
    * Adds the blocks to the log. A snapshot must be stored at their start, unless that is block 1.
    */
   public boolean completeBackfill(LogPrepender prepender) {
-    // A start between the link and this record would take the pruned blocks for lost ones.
-    skipPrunedBlocks(prepender.getFirstSegment().base().blockIndex());
     backfilledSegment = prepender.getFirstSegment();
     return prepender.linkSegments();
   }
@@ -377,6 +392,12 @@ public final class ReplicaDirectory implements AutoCloseable {
    * each duty cycle. It may be repeated after a {@link DiskFullException}.
    */
   public boolean discardDamagedBlocks() {
+    long prunedIndex = unrecordedPrunedIndex;
+    if (prunedIndex > 0) {
+      // The backfill repeats its request, also after a full disk.
+      unrecordedPrunedIndex = 0;
+      skipPrunedBlocks(prunedIndex);
+    }
     if (isStartMissing && log.getSegments().getFirst().equals(backfilledSegment)) {
       // A peer has pruned any blocks before it.
       skipPrunedBlocks(log.getFirstBlockIndex() - 1);

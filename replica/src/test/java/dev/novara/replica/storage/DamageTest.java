@@ -382,6 +382,9 @@ class DamageTest {
       }
       crashing.crashAfter(operationCount);
       try {
+        while (!directory.prepareBackfillLink(prepender)) {
+          directory.discardDamagedBlocks();
+        }
         hasCrashed = !directory.completeBackfill(prepender);
       } catch (SimulatedDisk.CrashError _) {
         // The next start finds a part of the change.

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The blocks that a peer's snapshot has replaced, and that the replica has yet to copy from its
  * peers' archives. The names of the empty files {@code FIRST-LAST.unfetched} store them, which
- * tells them from archived blocks that the operator has deleted. Any thread may call any method.
+ * tells them from archived blocks that the operator has deleted. One thread adds blocks, another
+ * removes them, and any may read.
  */
 public final class UnfetchedBlocks {
   /** Both ends are inclusive. */
@@ -51,7 +52,7 @@ public final class UnfetchedBlocks {
   }
 
   /** Durable on return, and may be repeated after a full disk. The range can be empty. */
-  public synchronized void addBlocks(long firstIndex, long lastIndex) {
+  public void addBlocks(long firstIndex, long lastIndex) {
     if (firstIndex <= lastIndex) {
       var range = new Range(firstIndex, lastIndex);
       if (!disk.listFiles().contains(range.formatName())) {
@@ -63,7 +64,7 @@ public final class UnfetchedBlocks {
   }
 
   /** Removes these blocks from each range that starts among them. A crash can undo that. */
-  public synchronized void removeBlocks(long firstIndex, long lastIndex) {
+  public void removeBlocks(long firstIndex, long lastIndex) {
     for (Range range : List.copyOf(ranges)) {
       if (range.firstIndex < firstIndex || range.firstIndex > lastIndex) {
         continue;
