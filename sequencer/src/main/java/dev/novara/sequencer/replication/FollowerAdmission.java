@@ -18,6 +18,12 @@ final class FollowerAdmission {
   /** At its minimum rate, a standby's maximum lag is admitted in this many finality bounds. */
   private static final int STANDBY_MIN_RATE_BOUNDS = 4;
 
+  /**
+   * A standby may lag this many times as much if another one of its lane directory is ahead of it.
+   * It then takes over only after a second failure, because both share a host.
+   */
+  private static final int SECOND_STANDBY_LAG_FACTOR = 16;
+
   private static final int APPLIER_MIN_RATE_BOUNDS = 40;
 
   /** A FIX order waits for a gateway's replica up to three times, so that may lag this little. */
@@ -45,6 +51,7 @@ final class FollowerAdmission {
   private final long boundNanos;
   private final LagLimit.Inputs inputs = new LagLimit.Inputs();
   private final LagLimit[] standbyLimits = new LagLimit[SequencerReports.MAX_SLOT_COUNT];
+  private final LagLimit[] secondStandbyLimits = new LagLimit[SequencerReports.MAX_SLOT_COUNT];
   private final LagLimit[] applierLimits = new LagLimit[Limits.REPLICA_COUNT];
   private final LagLimit medianLimit;
   private final long[] appliedSteps = new long[Limits.REPLICA_COUNT];
@@ -54,6 +61,7 @@ final class FollowerAdmission {
     maxLagSteps = settings.getMaxStandbyLagSteps();
     boundNanos = settings.finalityBoundNanos();
     Arrays.setAll(standbyLimits, _ -> new LagLimit(boundNanos));
+    Arrays.setAll(secondStandbyLimits, _ -> new LagLimit(boundNanos));
     Arrays.setAll(applierLimits, _ -> new LagLimit(boundNanos));
     medianLimit = new LagLimit(boundNanos);
   }
@@ -65,20 +73,39 @@ final class FollowerAdmission {
 
   /** Returns the last step that may be admitted, or {@link Long#MAX_VALUE}. */
   long computeStandbyLimit(SequencerReports reports) {
-    inputs.maxLagSteps = maxLagSteps;
     inputs.stoppedStepsPerNano = LagLimit.Inputs.UNLIMITED;
     inputs.minStepsPerNano = maxLagSteps / (double) (STANDBY_MIN_RATE_BOUNDS * boundNanos);
     long stepLimit = Long.MAX_VALUE;
     for (int index = 0; index < reports.getCount(); index++) {
       SequencerReport report = reports.getReport(index);
-      if (report.isPresent(inputs.nowNanos) && report.isStartedStandby()) {
+      if (isStandby(report)) {
+        // Both limits follow its rate, because the order of the standbys can change at any time.
+        long appliedStep = report.getAppliedStep();
+        inputs.maxLagSteps = maxLagSteps;
+        long firstLimit = standbyLimits[index].computeStepLimit(appliedStep, 0, inputs);
+        inputs.maxLagSteps = SECOND_STANDBY_LAG_FACTOR * maxLagSteps;
+        long secondLimit = secondStandbyLimits[index].computeStepLimit(appliedStep, 0, inputs);
         stepLimit =
-            Math.min(
-                stepLimit,
-                standbyLimits[index].computeStepLimit(report.getAppliedStep(), 0, inputs));
+            Math.min(stepLimit, isBehindLocalStandby(report, reports) ? secondLimit : firstLimit);
       }
     }
     return stepLimit;
+  }
+
+  private boolean isStandby(SequencerReport report) {
+    return report.isPresent(inputs.nowNanos) && report.isStartedStandby();
+  }
+
+  private boolean isBehindLocalStandby(SequencerReport report, SequencerReports reports) {
+    for (int index = 0; index < reports.getCount(); index++) {
+      SequencerReport other = reports.getReport(index);
+      if (isStandby(other)
+          && other.getLaneDirectoryId() == report.getLaneDirectoryId()
+          && other.getAppliedStep() > report.getAppliedStep()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -20,6 +20,8 @@ final class StandbyLagLimitTest {
   private static final long TICK_NANOS = 50_000;
   private static final int TICKS_PER_SECOND = 20_000;
 
+  private static final long LANE_DIRECTORY_ID = 7;
+
   /** The size of the tail that gives {@link #MAX_LAG_STEPS}. */
   private static final int TAIL_BYTES = 32_000_000;
 
@@ -27,7 +29,7 @@ final class StandbyLagLimitTest {
       new ConsensusSettings(
           new VenueSettings(1, 1, 1000),
           Collections.nCopies(5, new InetSocketAddress(0)),
-          2,
+          3,
           50_000_000,
           0,
           10_000_000,
@@ -45,6 +47,12 @@ final class StandbyLagLimitTest {
   private long reportedStep = 1;
   private long maxLagSteps;
   private int reportIntervalTicks = 10;
+
+  /** The rate of a second standby, or 0 if there is none. */
+  private long otherStepsPerSecond;
+
+  private long otherAppliedStep = 1;
+  private long otherLaneDirectoryId = LANE_DIRECTORY_ID;
 
   @Test
   void aStandbyThatKeepsUpLimitsNothing() {
@@ -89,6 +97,43 @@ final class StandbyLagLimitTest {
     assertThat(maxLagSteps).as("maximum lag").isLessThan(10 * MAX_LAG_STEPS);
   }
 
+  @Test
+  void aSlightlySlowStandbyBesideACurrentOneDoesNotLimitAnOpen() {
+    otherStepsPerSecond = 20_000_000;
+
+    assertThat(runSecond(10_000_000, 8_000_000)).isEqualTo(10_000_000);
+  }
+
+  @Test
+  void aSlowStandbyBesideACurrentOneHasABoundedLag() {
+    otherStepsPerSecond = 40_000_000;
+
+    for (int second = 0; second < 5; second++) {
+      runSecond(30_000_000, 8_000_000);
+    }
+
+    assertThat(maxLagSteps).isLessThan(2 * 16 * MAX_LAG_STEPS);
+  }
+
+  @Test
+  void aCurrentStandbyOfAnotherHostDoesNotRaiseTheLimit() {
+    otherStepsPerSecond = 20_000_000;
+    otherLaneDirectoryId = LANE_DIRECTORY_ID + 1;
+
+    runSecond(10_000_000, 8_000_000);
+
+    assertThat(maxLagSteps).isLessThan(2 * MAX_LAG_STEPS);
+  }
+
+  @Test
+  void aSlowerStandbyDoesNotRaiseTheLimitOfTheFasterOne() {
+    otherStepsPerSecond = 7_000_000;
+
+    runSecond(10_000_000, 8_000_000);
+
+    assertThat(maxLagSteps).isLessThan(2 * MAX_LAG_STEPS);
+  }
+
   /** Returns the count of admitted steps. */
   private long runSecond(long offeredPerSecond, long replayedPerSecond) {
     long firstStep = lastStep;
@@ -96,7 +141,12 @@ final class StandbyLagLimitTest {
       nowNanos += TICK_NANOS;
       appliedStep = Math.min(lastStep, appliedStep + replayedPerSecond / TICKS_PER_SECOND);
       reportedStep = tick % reportIntervalTicks == 0 ? appliedStep : reportedStep;
-      receiveReport();
+      receiveReport(1, reportedStep, LANE_DIRECTORY_ID);
+      if (otherStepsPerSecond != 0) {
+        otherAppliedStep =
+            Math.min(lastStep, otherAppliedStep + otherStepsPerSecond / TICKS_PER_SECOND);
+        receiveReport(2, otherAppliedStep, otherLaneDirectoryId);
+      }
       admission.setPositions(lastStep, lastStep, nowNanos);
       long stepLimit = admission.computeStandbyLimit(reports);
       lastStep = Math.clamp(stepLimit, lastStep, lastStep + offeredPerSecond / TICKS_PER_SECOND);
@@ -105,13 +155,14 @@ final class StandbyLagLimitTest {
     return lastStep - firstStep;
   }
 
-  private void receiveReport() {
+  private void receiveReport(int sequencerIndex, long step, long laneDirectoryId) {
     new ReportEncoder()
         .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
-        .sequencerIndex(1)
+        .sequencerIndex(sequencerIndex)
+        .laneDirectoryId(laneDirectoryId)
         .state(SequencerState.LAGGING)
         .reportNanos(nowNanos)
-        .appliedStep(reportedStep);
+        .appliedStep(step);
     reader.wrap(frame, 0, frame.capacity());
     reports.onReport(reader, nowNanos);
   }
