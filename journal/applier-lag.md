@@ -44,3 +44,8 @@ The second rule made normal trading pay for the open. The third cannot act withi
 
 In a profile under load, decoding took about a fifth of the applier, the records and their removed prices a sixth, and the book most of the rest. No part was wasted.
 In a cluster's first minute, C2 took as much of the replicas' CPUs as the appliers, although it has nice 10.
+
+## An applier on its own machine
+
+**The question:** does an applier with two CPUs of its own keep up with the open, also with 10M resting orders and during snapshots? On one machine, five replicas share a few CPUs with each other and their disk.
+The smallest cluster that answers it has five replicas with two CPUs each, and one sequencer host with eight.
