@@ -72,6 +72,7 @@ final class FirmOwner {
   private @Nullable LoadedFirm state;
   private @Nullable CompletableFuture<Long> timeoutQuery;
   private boolean isRecoveryRequested;
+  private boolean isRecoveryInterrupted;
 
   /** Whether the results of the bindings before the current one are not all reported. */
   private boolean isRecovering;
@@ -119,6 +120,11 @@ final class FirmOwner {
 
   void requestRecovery() {
     isRecoveryRequested = true;
+  }
+
+  /** Returns whether an outage has ended it before the end of a requested recovery. */
+  boolean isRecoveryInterrupted() {
+    return isRecoveryInterrupted;
   }
 
   void connect(Connection connection, Logon logon) {
@@ -222,13 +228,18 @@ final class FirmOwner {
       activeNanos = nowNanos;
     }
     if (state == null && nowNanos - startNanos > START_TIMEOUT_NANOS) {
-      end("no sequencer serves the gateway, or its cache is behind the log");
+      endForOutage("no sequencer serves the gateway, or its cache is behind the log");
     } else if (state == null && !hasOpenConnection && !isRecoveryRequested) {
       end("the connection ended before the reply to its Logon");
     } else if (state != null && nowNanos - activeNanos > DisconnectState.TIMEOUT.toNanos()) {
       // The venue cancels on disconnect by itself, and the next owner finds the rest.
-      end("its session has ended while the gateway could not commit");
+      endForOutage("its session has ended while the gateway could not commit");
     }
+  }
+
+  void endForOutage(String reason) {
+    isRecoveryInterrupted |= isRecoveryRequested && !isEnded;
+    end(reason);
   }
 
   /** Closes the connections without their uncommitted output, and releases the firm. */

@@ -17,6 +17,7 @@ import dev.novara.protocol.ingress.GatewayFault;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -49,6 +50,7 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
   private final CommitCodec codec = new CommitCodec();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Map<Integer, FirmOwner> owners = new HashMap<>();
+  private final Set<Integer> unrecoveredFirms = new HashSet<>();
   private final List<TickSizeQuery> tickSizeQueries = new ArrayList<>();
   private final AtomicCounter cycleCount;
   private final AtomicCounter connectionCount;
@@ -222,10 +224,20 @@ public final class SessionAgent implements Agent, SessionHandler, CacheFollower.
         follower.checkOutage(owners.keySet().stream().anyMatch(context.link()::hasSequencer));
     for (FirmOwner owner : owners.values()) {
       if (hasOutage) {
-        owner.end("the gateway gets no steps from the replicas");
+        owner.endForOutage("the gateway gets no steps from the replicas");
       } else if (!owner.isEnded()) {
         owner.checkTimers(pauseNanos);
       }
+    }
+    owners.forEach(
+        (firm, owner) -> {
+          if (owner.isRecoveryInterrupted()) {
+            unrecoveredFirms.add(firm);
+          }
+        });
+    if (!hasOutage && follower.isCurrent()) {
+      unrecoveredFirms.forEach(firm -> getOrCreateOwner(firm).requestRecovery());
+      unrecoveredFirms.clear();
     }
   }
 

@@ -43,6 +43,7 @@ final class StoreImportTest {
   @TempDir private Path directory;
   private FixSimulation simulation = new FixSimulation(1);
   private ModelVenue venue = simulation.venue;
+  private char storedTimeInForce = '1';
   private long resumeStep = 1;
   private final List<Object> storedNotices = new ArrayList<>();
   private OldStore store;
@@ -196,6 +197,23 @@ final class StoreImportTest {
   }
 
   @Test
+  void theRecoveryOfAnImportedFirmContinuesAfterAnOutage() throws IOException {
+    storedTimeInForce = 0;
+    writeStore(Map.of());
+    enterStoredOrder();
+    runImport();
+    simulation.gateways[0].isLinkStalled = true;
+    simulation.gateways[0].agent.postRecovery(FIRM);
+    simulation.runFor(31_000);
+    assertThat(venue.countSteps(OrderType.REDUCE)).isZero();
+
+    simulation.gateways[0].isLinkStalled = false;
+    simulation.runFor(1000);
+
+    assertThat(venue.countSteps(OrderType.REDUCE)).as("requests for the day flag").isOne();
+  }
+
+  @Test
   void withoutTheMarkerInMemoryTheDueReportsArePossibleResends() throws IOException {
     writeStore(Map.of());
     Files.delete(directory.resolve("marker"));
@@ -275,7 +293,7 @@ final class StoreImportTest {
     try (var writer =
         new OldStoreWriter(directory.resolve("store"), 7, directory.resolve("marker"))) {
       writer.putFirm(FIRM, FIRM, resumeStep, counters);
-      writer.putOrder(FIRM, 11, "a", '1');
+      writer.putOrder(FIRM, 11, "a", storedTimeInForce);
       writer.putValue(OldStore.LOG_MARKER, FIRM, 0L, MARKER_MILLIS);
       storedNotices.forEach(
           notice -> writer.putValue(Table.PROVISIONAL_NOTICE.getCode(), FIRM, 0L, notice));
