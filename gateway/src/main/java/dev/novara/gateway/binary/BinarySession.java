@@ -14,6 +14,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
+import dev.novara.protocol.ingress.IngressTiming;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,7 @@ final class BinarySession {
   private @Nullable String closeReason;
   private long disconnectTimeoutNanos;
   private long lastReceiveNanos;
+  private long lastLivenessNanos;
   private int unansweredCount;
   private int stagedCount;
   private int meanMessageCount;
@@ -86,6 +88,7 @@ final class BinarySession {
     this.requestRecords = requestRecords;
     this.finalityBoundNanos = finalityBoundNanos;
     lastReceiveNanos = nowNanos;
+    lastLivenessNanos = nowNanos;
   }
 
   /** Returns null while the connection is open. */
@@ -129,14 +132,22 @@ final class BinarySession {
     if (messageCount > 0 && closeReason == null) {
       lastReceiveNanos = nowNanos;
       meanMessageCount = (3 * meanMessageCount + messageCount) / 4;
-      reportLiveness();
+      reportLiveness(nowNanos);
     }
     return messageCount;
   }
 
-  /** Records a poll of the client, if it has named a timeout of cancel on disconnect. */
-  void reportLiveness() {
+  /** Call it while input waits for its turn to be read. That time is not the client's silence. */
+  void recordUnreadInput(long nowNanos) {
+    if (nowNanos - lastLivenessNanos
+        >= disconnectTimeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT) {
+      reportLiveness(nowNanos);
+    }
+  }
+
+  private void reportLiveness(long nowNanos) {
     if (disconnectTimeoutNanos > 0 && closeReason == null) {
+      lastLivenessNanos = nowNanos;
       venue.markLive(firm, disconnectTimeoutNanos);
     }
   }

@@ -69,6 +69,7 @@ final class ShardAgent implements Agent, Venue {
   private int reportedBoundCount;
   private long checkNanos = System.nanoTime();
   private long lastRequestNanos = checkNanos;
+  private long cycleNanos = checkNanos;
 
   /** {@code spinNanos} is how long the thread keeps polling after a client's message. */
   ShardAgent(
@@ -120,6 +121,7 @@ final class ShardAgent implements Agent, Venue {
     cycleCount.increment();
     int workCount = endpoint.poll(chooseWaitNanos()) + port.poll();
     long nowNanos = System.nanoTime();
+    cycleNanos = nowNanos;
     for (Login login = newLogins.poll(); login != null; login = newLogins.poll()) {
       openSession(login, nowNanos);
     }
@@ -296,7 +298,9 @@ final class ShardAgent implements Agent, Venue {
         readyKey.interestOps(SelectionKey.OP_READ);
         session.onWritable();
       }
-      if (readyKey.isReadable() && !isQueued) {
+      if (isQueued) {
+        session.recordUnreadInput(cycleNanos);
+      } else if (readyKey.isReadable()) {
         isQueued = true;
         readableMembers.add(this, session.isQuiet());
       }

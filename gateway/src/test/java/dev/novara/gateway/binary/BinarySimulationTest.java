@@ -161,6 +161,22 @@ final class BinarySimulationTest {
   }
 
   @Test
+  void inputThatWaitsForItsTurnCountsAsAPollInEachTenthOfTheTimeout() {
+    Duration timeout = Duration.ofMillis(100);
+    subject.restartClient(new LaneClientOptions().setCancelOnDisconnect(timeout, ModelLog.FIRM));
+    subject.runUntilSettled();
+    SimulatedGateway gateway = subject.gateways[subject.client.getGatewayIndex()];
+    gateway.liveMarkCount = 0;
+
+    for (int millis = 0; millis < 100; millis++) {
+      subject.log.clock.advance(1_000_000);
+      gateway.sessions.getLast().recordUnreadInput(subject.log.clock.nanoTime());
+    }
+
+    assertThat(gateway.liveMarkCount).isEqualTo(10);
+  }
+
+  @Test
   void aClientLeavesAGatewayThatReachesNoSequencer() {
     subject.gateways[1].hasSequencer = false;
     subject.tick();
