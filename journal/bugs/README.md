@@ -521,6 +521,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The ingress shed quiet firms and cancels like the flood](ingress-sheds-quiet-firms-and-cancels.md)
 - [A running remote client never read its trust file again](trust-file-is-read-once.md)
 - [Unconfirmed keys raised no alert](unconfirmed-keys-raise-no-alert.md)
+- [An outage ended the recovery of an imported firm](outage-ends-recovery-of-imported-firm.md)
+- [Input that waited in an overloaded gateway counted as the client's silence](unread-input-counts-as-silence.md)
 
 ## Keys and grants
 

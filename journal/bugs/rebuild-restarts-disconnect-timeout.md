@@ -10,4 +10,8 @@
 - **A snapshot with new steps:** It did not show which firms had a session in them, so every firm's count started again. From protocol version 2 on, a snapshot has each firm's last registration step, which takes 12 bytes
   (`snapshotWithNewStepsOfOtherFirmsDoesNotRestartTheTimeout`).
 - **What remains:** A sequencer counts no silence before its start, during its own pause, or while reports cannot reach it. It has no evidence of a silence then, and a guess could cancel early.
+- **Where no fix exists:** Take two runs in which all sequencers are down, and host B loses power just before they start on host A. In the first, the client has ended on A long ago. In the second, it has then moved to B, and polled there until the power loss.
+  All that survives is equal, but rule 2 demands a cancel in the first, and rule 3 forbids it in the second. The same holds for a lost gateway. A firm can still cancel by itself, but cannot get back its priority, so the timeout starts again.
+- **Where one could exist:** With a single lane host, or with all gateways running, the evidence survives. A starting sequencer would have to know that no further host exists, which its cluster file does not prove after `member add`, and would have to take a heartbeat
+  for a time, which the lane protocol does not promise. That was not built. A sequencer without a quorum does count a network firm's silence while it reaches every gateway.
 - **Test:** `DisconnectRebuildTest`, seen to fail before the fix. The reproduction passes.

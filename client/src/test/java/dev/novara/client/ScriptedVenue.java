@@ -164,6 +164,7 @@ final class ScriptedVenue implements AutoCloseable {
             new OpenBarrier(),
             (_, _, _, _) -> {},
             target.files,
+            target.control.wrapDueCancels(),
             SETTINGS,
             counters);
     controller.getInitialLimits().requestMissingLimit(epoch);

@@ -61,6 +61,7 @@ public final class ExitMonitor implements Agent {
     pollReporter =
         new PollReporter(
             records::readRecord,
+            control.wrapDueCancels(),
             control.getSettings(),
             control.getGeneration(),
             this::sendPollReport,

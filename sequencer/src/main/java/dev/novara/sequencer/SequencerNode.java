@@ -100,6 +100,7 @@ public final class SequencerNode {
             proposer,
             endpoint::sendControlResponse,
             lanes.eventFiles(),
+            lanes.control().wrapDueCancels(),
             lanes.control().getSettings(),
             counters);
     endpoint.setControlHandler(controller);

@@ -3,6 +3,7 @@ package dev.novara.simulator;
 import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.ingress.BindMode;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The binds and polls of one firm's programs at two gateways, and the time of its cancel. */
 class NetworkRegistrationTest {
   private static final int FIRM = 2;
+  private static final int MAX_BIND_COUNT = 1000;
   private static final long TIMEOUT_NANOS = 400 * MILLISECOND;
   private static final long INTERVAL_NANOS = Profile.FINALITY_BOUND_NANOS;
   private static final IngressTiming TIMING =
@@ -108,6 +110,21 @@ class NetworkRegistrationTest {
     }
 
     assertThat(isCanceled()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a message does not state the time of its poll", failure = "is canceled")
+  void clientThatKeepsPollingDuringTwoLongPausesOfItsOnlyGatewayKeepsItsOrders() {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
+
+    for (int count = 0; count < 2; count++) {
+      firstGateway.setPaused(true);
+      pollFor(TIMEOUT_NANOS * 7 / 10, TIMEOUT_NANOS, connection);
+      firstGateway.setPaused(false);
+      cluster.runFor(MILLISECOND);
+    }
+
+    assertThat(isCanceled()).as("is canceled").isFalse();
   }
 
   @Test
@@ -204,8 +221,34 @@ class NetworkRegistrationTest {
     decideCancelWithoutReplicas(connection);
 
     cluster.sequencers.forEach(Service::kill);
-    resumeReplicas(connection);
+    resumeReplicasAndBind(connection, BindMode.SET_TIMEOUT);
+
+    assertThat(isCanceled()).as("is canceled").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "only an active sequencer decides a cancel", failure = "is canceled")
+  void stallThatEndsBeforeASequencerIsActiveCancelsTheOrders() {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
+    cluster.sequencers.forEach(Service::disable);
+    cluster.runFor(TIMEOUT_NANOS * 3 / 2);
+
+    cluster.sequencers.forEach(Service::enable);
+    pollFor(2 * TIMEOUT_NANOS, TIMEOUT_NANOS, connection);
+
+    assertThat(isCanceled()).as("is canceled").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a gateway reports polls, and no silence", failure = "is canceled")
+  void restartOfAllSequencersBesideRunningGatewaysDoesNotRestartTheTimeout() {
     bindClient(firstGateway, 1, TIMEOUT_NANOS);
+    cluster.sequencers.forEach(Service::disable);
+    cluster.runFor(TIMEOUT_NANOS * 3 / 2);
+
+    cluster.sequencers.forEach(Service::enable);
+    cluster.waitUntil("a sequencer leads", () -> cluster.findActiveSequencer().isPresent());
+    cluster.runFor(TIMEOUT_NANOS / 4);
 
     assertThat(isCanceled()).as("is canceled").isTrue();
   }
@@ -220,10 +263,7 @@ class NetworkRegistrationTest {
     cluster.sequencers.forEach(Service::kill);
     cluster.waitUntil("the first gateway runs", firstGateway::isReady);
     Connection connection = firstGateway.connect(FIRM);
-    resumeReplicas(connection);
-    var challenge = (Unbound) exchange(connection, new Bind(1, 0, TIMEOUT_NANOS, mode));
-    assertThat(exchange(connection, new Bind(1, challenge.challenge(), TIMEOUT_NANOS, mode)))
-        .isInstanceOf(Bound.class);
+    resumeReplicasAndBind(connection, mode);
 
     secondGateway.setPaused(false);
     pollFor(TIMEOUT_NANOS, TIMEOUT_NANOS, connection);
@@ -295,24 +335,27 @@ class NetworkRegistrationTest {
     pollFor(TIMEOUT_NANOS / 4, TIMEOUT_NANOS, connection);
   }
 
-  private void resumeReplicas(Connection connection) {
+  /** Resumes the replicas, and binds across the elections that follow. */
+  private void resumeReplicasAndBind(Connection connection, BindMode mode) {
     cluster.replicas.forEach(replica -> replica.setPaused(false));
-    waitForChallenge(connection, 1, TIMEOUT_NANOS);
+    for (int count = 0; count < MAX_BIND_COUNT; count++) {
+      long challenge = waitForChallenge(connection, 1, TIMEOUT_NANOS);
+      if (exchange(connection, new Bind(1, challenge, TIMEOUT_NANOS, mode)) instanceof Bound) {
+        return;
+      }
+    }
+    throw new AssertionError("no bind has succeeded");
   }
 
-  private void waitForChallenge(Connection connection, long clientId, long timeoutNanos) {
-    cluster.runFor(MILLISECOND);
-    connection.notices.clear();
-    cluster.waitUntil(
-        "the gateway has a leader",
-        () -> {
-          if (connection.commands.isEmpty()) {
-            connection.commands.add(new Bind(clientId, 0, timeoutNanos));
-          }
-          return connection.notices.stream()
-              .anyMatch(notice -> notice instanceof Unbound unbound && unbound.challenge() != 0);
-        });
-    cluster.runFor(MILLISECOND);
+  private long waitForChallenge(Connection connection, long clientId, long timeoutNanos) {
+    for (int count = 0; count < MAX_BIND_COUNT; count++) {
+      cluster.runFor(MILLISECOND);
+      if (exchange(connection, new Bind(clientId, 0, timeoutNanos)) instanceof Unbound unbound
+          && unbound.challenge() != 0) {
+        return unbound.challenge();
+      }
+    }
+    throw new AssertionError("the gateway has no leader");
   }
 
   /** Checks both limits of docs/cancel-on-disconnect.md, with 2 ms for the network and the log. */

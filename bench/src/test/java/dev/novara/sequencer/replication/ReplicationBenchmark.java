@@ -14,10 +14,12 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.DueCancels;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.FinalityRecord;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
@@ -199,6 +201,9 @@ final class ReplicationBenchmark {
                 endpoint.getProposer(),
                 (_, _, _, _) -> {},
                 files,
+                new DueCancels(
+                    SharedMemory.DIRECT,
+                    Arena.global().allocate(DueCancels.SIZE_BYTES, Long.BYTES).address()),
                 laneSettings,
                 counters),
             new LaneMonitor(_ -> 0, _ -> true, 0),

@@ -16,6 +16,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 1024  per seat, 256 bytes apart: epoch, base step
  * 4096  notification: a copy of a recent decision word, then the hints of the last round
  * 8192  decision word
+ * 9216  the sequencers' DueCancels
  * 10240  the sequencers' table of CPUs
  * </pre>
  *
@@ -37,6 +38,7 @@ public final class ControlBlock {
   private static final int NOTIFICATION_OFFSET = 4096;
   private static final int HINTS_OFFSET = NOTIFICATION_OFFSET + Long.BYTES;
   private static final int DECISION_OFFSET = 8192;
+  private static final int DUE_CANCELS_OFFSET = 9216;
   private static final int CPU_TABLE_OFFSET = 10240;
 
   /** The hints are the start of the round's sweep, with a {@link SheddingCause} in the low bits. */
@@ -118,6 +120,10 @@ public final class ControlBlock {
   /** Returns the memory in which the sequencers assign their CPUs to their threads. */
   public AtomicBuffer wrapCpuTable() {
     return new UnsafeBuffer(address + CPU_TABLE_OFFSET, SIZE_BYTES - CPU_TABLE_OFFSET);
+  }
+
+  public DueCancels wrapDueCancels() {
+    return new DueCancels(memory, address + DUE_CANCELS_OFFSET);
   }
 
   public LaneSettings getSettings() {

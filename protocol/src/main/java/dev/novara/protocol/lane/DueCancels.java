@@ -1,65 +1,69 @@
 package dev.novara.protocol.lane;
 
+import dev.novara.protocol.Limits;
+
 /**
- * The part of a {@link SessionRecord} in which the sequencers keep the cancels on disconnect that
- * one of them has decided, until they are final. It has a step, and then one bit for each of the
- * lane's first 512 firms. A firm's index is its number divided by the count of lanes.
+ * The part of a {@link ControlBlock} in which the sequencers keep the cancels on disconnect that
+ * one of them has decided, until they are final. It has a step for each lane, and then a bit for
+ * each firm.
  */
 public final class DueCancels {
-  private static final int WORD_COUNT = 8;
-  public static final int MAX_FIRM_COUNT = WORD_COUNT * Long.SIZE;
+  private static final int FIRMS_OFFSET = Limits.MAX_LANES * Long.BYTES;
+  public static final int SIZE_BYTES = FIRMS_OFFSET + Limits.MAX_FIRMS / Byte.SIZE;
 
   private final SharedMemory memory;
   private final long address;
 
-  DueCancels(SharedMemory memory, long address) {
+  /** Wraps {@link #SIZE_BYTES} bytes that start as 0. */
+  public DueCancels(SharedMemory memory, long address) {
     this.memory = memory;
     this.address = address;
   }
 
-  /** Returns the final step at the last decision. No cancel is due for a later registration. */
-  public long getFinalStep() {
-    return memory.getLongAcquire(address);
+  /** Returns the final step at the lane's last decision, which precedes any later registration. */
+  public long getFinalStep(int lane) {
+    return memory.getLongAcquire(getStepAddress(lane));
   }
 
-  public boolean containsFirm(int firmIndex) {
-    return firmIndex < MAX_FIRM_COUNT
-        && (memory.getLongAcquire(getWordAddress(firmIndex)) >>> firmIndex & 1) != 0;
+  public boolean containsFirm(int firm) {
+    return (memory.getLongAcquire(getWordAddress(firm)) >>> firm & 1) != 0;
   }
 
-  /** Returns the first index from {@code firmIndex} on whose cancel is due, or -1. */
-  public int findNextFirm(int firmIndex) {
-    for (int index = firmIndex; index < MAX_FIRM_COUNT; index = (index | (Long.SIZE - 1)) + 1) {
-      long word = memory.getLongAcquire(getWordAddress(index)) >>> index;
+  /** Returns the first firm from {@code firstFirm} on whose cancel is due, or -1. */
+  public int findNextFirm(int firstFirm) {
+    for (int firm = firstFirm; firm < Limits.MAX_FIRMS; firm = (firm | (Long.SIZE - 1)) + 1) {
+      long word = memory.getLongAcquire(getWordAddress(firm)) >>> firm;
       if (word != 0) {
-        return index + Long.numberOfTrailingZeros(word);
+        return firm + Long.numberOfTrailingZeros(word);
       }
     }
     return -1;
   }
 
-  public void addFirm(int firmIndex, long finalStep) {
-    memory.putLongRelease(address, finalStep);
-    setBit(firmIndex, true);
+  public void addFirm(int firm, int lane, long finalStep) {
+    memory.putLongRelease(getStepAddress(lane), finalStep);
+    setBit(firm, true);
   }
 
-  public void removeFirm(int firmIndex) {
-    setBit(firmIndex, false);
+  public void removeFirm(int firm) {
+    setBit(firm, false);
   }
 
-  /** The client can write the word too, so the attempts are limited. */
-  private void setBit(int firmIndex, boolean isSet) {
-    for (int count = 0; count < 4 && firmIndex < MAX_FIRM_COUNT; count++) {
-      long word = memory.getLongAcquire(getWordAddress(firmIndex));
-      long newWord = isSet ? word | 1L << firmIndex : word & ~(1L << firmIndex);
-      if (newWord == word
-          || memory.compareAndExchange(getWordAddress(firmIndex), word, newWord) == word) {
-        return;
-      }
-    }
+  private void setBit(int firm, boolean isSet) {
+    long word;
+    long newWord;
+    do {
+      word = memory.getLongAcquire(getWordAddress(firm));
+      newWord = isSet ? word | 1L << firm : word & ~(1L << firm);
+    } while (newWord != word
+        && memory.compareAndExchange(getWordAddress(firm), word, newWord) != word);
   }
 
-  private long getWordAddress(int firmIndex) {
-    return address + (1L + firmIndex / Long.SIZE) * Long.BYTES;
+  private long getStepAddress(int lane) {
+    return address + (long) lane * Long.BYTES;
+  }
+
+  private long getWordAddress(int firm) {
+    return address + FIRMS_OFFSET + (long) (firm / Long.SIZE) * Long.BYTES;
   }
 }

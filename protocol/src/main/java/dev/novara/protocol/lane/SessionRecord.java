@@ -14,7 +14,6 @@ import dev.novara.protocol.Limits;
  * offset 32   the request id whose registrations are final; the active sequencer writes it
  * offset 40   any value that changes while offers are refused, or requests stay unanswered
  * offset 48   a heartbeat that has stayed unchanged for the timeout; the sequencers write it
- * offset 56   the {@link DueCancels}, which the sequencers write
  * offset 128  two bits per firm: 0 not named, 1 cancel on disconnect, 2 end its registration,
  *             3 released
  * </pre>
@@ -30,7 +29,6 @@ public final class SessionRecord {
   private static final int CONFIRMED_ID_OFFSET = 32;
   private static final int SEND_ATTEMPT_OFFSET = 40;
   private static final int EXPIRED_HEARTBEAT_OFFSET = 48;
-  private static final int DUE_CANCELS_OFFSET = 56;
   private static final int FIRMS_OFFSET = 128;
   private static final int FIRM_BITS = 2;
   private static final long FIRM_MASK = 3;
@@ -41,12 +39,10 @@ public final class SessionRecord {
 
   private final SharedMemory memory;
   private final long address;
-  private final DueCancels dueCancels;
 
   SessionRecord(SharedMemory memory, long address) {
     this.memory = memory;
     this.address = address;
-    dueCancels = new DueCancels(memory, address + DUE_CANCELS_OFFSET);
   }
 
   public long getExpiredHeartbeat() {
@@ -58,10 +54,6 @@ public final class SessionRecord {
    */
   public void publishExpiredHeartbeat(long heartbeat) {
     memory.putLongRelease(address + EXPIRED_HEARTBEAT_OFFSET, heartbeat);
-  }
-
-  public DueCancels getDueCancels() {
-    return dueCancels;
   }
 
   public long getHeartbeat() {

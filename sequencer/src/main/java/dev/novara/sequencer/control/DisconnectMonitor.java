@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * disconnected firms. It also counts each lane's event lag.
  *
  * <p>A cancel ends its registration. So the log tells a successor which cancels are due, and the
- * lane's {@link DueCancels} or the {@link NetworkDueCancels} add those of the clients that have
+ * host's {@link DueCancels} or the {@link NetworkDueCancels} add those of the clients that have
  * resumed since.
  */
 final class DisconnectMonitor {
@@ -49,6 +49,7 @@ final class DisconnectMonitor {
   private static final int BOUND_NANOS_PER_CANCEL = 100_000;
 
   private final LaneWatch[] lanes;
+  private final DueCancels dueCancels;
   private final VenueControls controls;
   private final RegistrationGate gate;
   private final ControlSubmitter submitter;
@@ -172,12 +173,14 @@ final class DisconnectMonitor {
 
   DisconnectMonitor(
       EventFiles files,
+      DueCancels dueCancels,
       LaneSettings settings,
       VenueControls controls,
       RegistrationGate gate,
       ControlSubmitter submitter,
       QuorumBarrier barrier,
       Counters counters) {
+    this.dueCancels = dueCancels;
     this.controls = controls;
     this.gate = gate;
     this.submitter = submitter;
@@ -298,7 +301,7 @@ final class DisconnectMonitor {
     long reportedNanos = report.getSilentNanos(firm % lanes.length) - marginNanos;
     silentNanos[firm] = Math.min(silentNanos[firm], reportedNanos);
     // The firm's program runs on another host, so this host's decision must not await a later lead.
-    lanes[firm % lanes.length].record.getDueCancels().removeFirm(firm / lanes.length);
+    dueCancels.removeFirm(firm);
     wasJustConnected[firm] = true;
   }
 
@@ -311,6 +314,7 @@ final class DisconnectMonitor {
       lastScanNanos = nowNanos;
       if (!isRebuilding) {
         areRegistrationStepsStored = controls.getProtocolVersion() > ProtocolVersions.FIRST;
+        followDueCancels(epoch, finalStep);
       }
       takeDueCancelReports();
       for (int lane = 0; lane < lanes.length; lane++) {
@@ -341,9 +345,6 @@ final class DisconnectMonitor {
   private void scanLane(int lane, long elapsedNanos, int epoch, long finalStep) {
     LaneWatch watch = lanes[lane];
     watch.publishFinalConfirmation(finalStep, barrier);
-    if (!isRebuilding) {
-      followDueCancels(lane, epoch, finalStep);
-    }
 
     long heartbeat = watch.record.getHeartbeat();
     boolean hasClient = heartbeat != watch.heartbeat;
@@ -498,35 +499,29 @@ final class DisconnectMonitor {
     if (isDisconnected(firm)) {
       addDueFirm(firm);
       if (record.isHeartbeatForFirm(firm)) {
-        record.getDueCancels().addFirm(firm / lanes.length, finalStep);
+        dueCancels.addFirm(firm, firm % lanes.length, finalStep);
       }
     }
   }
 
   /** Takes over the cancels that a predecessor has decided, and removes those that are final. */
-  private void followDueCancels(int lane, int epoch, long finalStep) {
-    DueCancels cancels = lanes[lane].record.getDueCancels();
-    for (int index = -1; (index = cancels.findNextFirm(index + 1)) >= 0; ) {
-      int firm = index * lanes.length + lane;
-      if (firm >= Limits.MAX_FIRMS) {
-        return;
-      }
-
-      long decisionStep = cancels.getFinalStep();
+  private void followDueCancels(int epoch, long finalStep) {
+    for (int firm = -1; (firm = dueCancels.findNextFirm(firm + 1)) >= 0; ) {
+      long decisionStep = dueCancels.getFinalStep(firm % lanes.length);
       long registrationStep = controls.getRegistrationStep(firm);
       if (registrationStep > decisionStep) {
         if (registrationStep <= finalStep) {
-          cancels.removeFirm(index);
+          dueCancels.removeFirm(firm);
         }
       } else if (controls.getDisconnectTimeoutNanos(firm) == 0) {
         // A standby's book can be before the registration.
         long controlStep = controls.getCommittedControlStep();
         if (controlStep <= finalStep && (epoch != 0 || controlStep > decisionStep)) {
-          cancels.removeFirm(index);
+          dueCancels.removeFirm(firm);
         }
       } else if (epoch != 0 && registrationStep == 0) {
         // A snapshot of protocol version 1 does not show whether the registration is a later one.
-        cancels.removeFirm(index);
+        dueCancels.removeFirm(firm);
       } else if (epoch != 0) {
         addDueFirm(firm);
       }

@@ -2,6 +2,7 @@ package dev.novara.sequencer.control;
 
 import dev.novara.consensus.messages.PollReport;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.lane.DueCancels;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ public final class PollReporter {
   private static final int PREFERRED_INTERVAL_NANOS = 10_000_000;
 
   private final IntFunction<SessionRecord> recordReader;
+  private final DueCancels dueCancels;
   private final long laneDirectoryId;
   private final int intervalNanos;
   private final Consumer<PollReport> reportSink;
@@ -30,11 +32,13 @@ public final class PollReporter {
   /** {@code recordReader} returns a lane's current record, which is used until the next call. */
   public PollReporter(
       IntFunction<SessionRecord> recordReader,
+      DueCancels dueCancels,
       LaneSettings settings,
       long laneDirectoryId,
       Consumer<PollReport> reportSink,
       long nowNanos) {
     this.recordReader = recordReader;
+    this.dueCancels = dueCancels;
     this.laneDirectoryId = laneDirectoryId;
     this.reportSink = reportSink;
     int boundNanos = settings.finalityBoundNanos();
@@ -89,11 +93,11 @@ public final class PollReporter {
     for (int firm = lane; firm < Limits.MAX_FIRMS; firm += heartbeats.length) {
       // A client that resumes must not keep another host's sequencer from a cancel that is due.
       if (record.isHeartbeatForFirm(firm)) {
-        boolean isDue = record.getDueCancels().containsFirm(firm / heartbeats.length);
+        boolean isDue = dueCancels.containsFirm(firm);
         (isDue ? report.getDueFirms() : report.getFirms()).set(firm);
       }
     }
     // A decision stores its step before its bit.
-    report.setDecisionStep(lane, record.getDueCancels().getFinalStep());
+    report.setDecisionStep(lane, dueCancels.getFinalStep(lane));
   }
 }

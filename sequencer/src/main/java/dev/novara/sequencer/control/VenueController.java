@@ -8,6 +8,7 @@ import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.lane.DueCancels;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.sequencer.ingress.IngressExchange;
@@ -49,6 +50,7 @@ public final class VenueController implements ControlHandler {
       QuorumBarrier barrier,
       ResponseSink responseSink,
       EventFiles files,
+      DueCancels dueCancels,
       LaneSettings settings,
       Counters counters) {
     this.controls = controls;
@@ -57,7 +59,7 @@ public final class VenueController implements ControlHandler {
     operatorRequests = new OperatorRequests(submitter, responseSink);
     disconnectMonitor =
         new DisconnectMonitor(
-            files, settings, controls, registrationGate, submitter, barrier, counters);
+            files, dueCancels, settings, controls, registrationGate, submitter, barrier, counters);
     bandMover = new PriceBandMover(controls, submitter);
     haltedCounter = counters.getCounter("trading_halted");
   }

@@ -30,6 +30,7 @@ public final class PollExchange {
     reporter =
         new PollReporter(
             lane -> records[lane],
+            lanes.control().wrapDueCancels(),
             lanes.control().getSettings(),
             laneDirectoryId,
             endpoint::sendPollReport,

@@ -9,6 +9,7 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.DueCancels;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneSettings;
@@ -20,13 +21,19 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DisconnectMonitorTest {
   private static final VenueSettings VENUE = new VenueSettings(1, 2, 10);
 
+  @AutoClose private final Arena controlArena = Arena.ofConfined();
+  private final DueCancels dueCancels =
+      new DueCancels(
+          SharedMemory.DIRECT, controlArena.allocate(DueCancels.SIZE_BYTES, Long.BYTES).address());
   private int readCount;
 
   @Test
@@ -47,6 +54,7 @@ final class DisconnectMonitorTest {
       var monitor =
           new DisconnectMonitor(
               EventFiles.allocate(arena, new EventSettings(1, 1, 64, 8)).withMemory(memory),
+              dueCancels,
               new LaneSettings(VENUE, 1, 5000, 10_000_000),
               book.getControls(),
               new RegistrationGate(),
@@ -73,6 +81,7 @@ final class DisconnectMonitorTest {
       var monitor =
           new DisconnectMonitor(
               files,
+              dueCancels,
               new LaneSettings(VENUE, 1, 5000, 10_000_000),
               book.getControls(),
               new RegistrationGate(),
@@ -185,7 +194,38 @@ final class DisconnectMonitorTest {
     }
   }
 
-  private static boolean isGateClosedAfterStart(EventFiles files, OrderBook book, int millis) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 512, 4095})
+  void successorLogsTheDueCancelOfAClientThatHasResumed(int firm) {
+    try (var arena = Arena.ofConfined();
+        var book = new OrderBook(VENUE)) {
+      var registration = new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, firm, 0, 10_000_000);
+      for (var control : List.of(ControlStep.create(ControlKind.ADD_FIRM, firm), registration)) {
+        book.apply(control.getHeader(), 0, control.value(), control.getPriceQuantity());
+        book.commit();
+      }
+      var files = EventFiles.allocate(arena, new EventSettings(1, 1, 64, 8));
+      SessionRecord record = files.getSessionRecord(0);
+      record.publishDisconnectTimeout(registration.value());
+      record.setCancelOnDisconnect(firm, true);
+      var stalledSubmitter = new ControlSubmitter(book.getControls(), _ -> false);
+      DisconnectMonitor monitor =
+          createMonitor(files, book, new RegistrationGate(), stalledSubmitter, 5000);
+      for (long millis = 1; millis < 20; millis++) {
+        monitor.poll(millis * 1_000_000, 1, 2);
+      }
+
+      var submitter = new ControlSubmitter(book.getControls(), words -> applySteps(book, words));
+      DisconnectMonitor successor =
+          createMonitor(files, book, new RegistrationGate(), submitter, 5000);
+      record.publishHeartbeat(1);
+      successor.poll(20_000_000, 2, 2);
+
+      assertThat(book.getControls().getDisconnectTimeoutNanos(firm)).isZero();
+    }
+  }
+
+  private boolean isGateClosedAfterStart(EventFiles files, OrderBook book, int millis) {
     var gate = new RegistrationGate();
     var submitter = new ControlSubmitter(book.getControls(), _ -> false);
     DisconnectMonitor monitor = createMonitor(files, book, gate, submitter, 5000);
@@ -195,7 +235,7 @@ final class DisconnectMonitorTest {
     return gate.isRegistrationMissing(0, book.getControls());
   }
 
-  private static DisconnectMonitor createMonitor(
+  private DisconnectMonitor createMonitor(
       EventFiles files,
       OrderBook book,
       RegistrationGate gate,
@@ -203,6 +243,7 @@ final class DisconnectMonitorTest {
       int boundNanos) {
     return new DisconnectMonitor(
         files,
+        dueCancels,
         new LaneSettings(VENUE, 1, boundNanos, 10_000_000),
         book.getControls(),
         gate,

@@ -7,13 +7,16 @@ import dev.novara.consensus.messages.PollReport;
 import dev.novara.platform.grant.LaneGrant;
 import dev.novara.platform.grant.LaneGrants;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.DueCancels;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.lane.SessionRecordReader;
+import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.net.KeyDirectory;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +38,10 @@ class PollReporterTest {
   @TempDir private Path directory;
   private final BitSet reportedFirms = new BitSet();
   private final BitSet reportedDueFirms = new BitSet();
+  private final Arena arena = Arena.ofConfined();
+  private final DueCancels dueCancels =
+      new DueCancels(
+          SharedMemory.DIRECT, arena.allocate(DueCancels.SIZE_BYTES, Long.BYTES).address());
   private long reportedDecisionStep;
   private EventFiles files;
   private SessionRecordReader reader;
@@ -54,7 +61,7 @@ class PollReporterTest {
     }
     record.publishHeartbeat(-1);
     reader = new SessionRecordReader(directory, 2);
-    reporter = new PollReporter(reader::readRecord, SETTINGS, 7, this::recordReport, 0);
+    reporter = new PollReporter(reader::readRecord, dueCancels, SETTINGS, 7, this::recordReport, 0);
   }
 
   private void recordReport(PollReport report) {
@@ -66,18 +73,18 @@ class PollReporterTest {
 
   @AfterEach
   void closeFiles() {
-    CloseHelper.closeAll(reader, files);
+    CloseHelper.closeAll(reader, files, arena);
   }
 
   @Test
   void reportsAFirmWhoseCancelIsDueApart() {
-    record.getDueCancels().addFirm(0, 10);
+    dueCancels.addFirm(1, 1, 10);
     record.publishHeartbeat(1);
     assertThat(collectReport().stream()).containsExactly(4095);
     assertThat(reportedDueFirms.stream()).containsExactly(1);
     assertThat(reportedDecisionStep).isEqualTo(10);
 
-    record.getDueCancels().removeFirm(0);
+    dueCancels.removeFirm(1);
     record.publishHeartbeat(2);
     assertThat(collectReport().stream()).containsExactly(1, 4095);
   }
