@@ -193,6 +193,16 @@ final class RandomFaultInjector {
     }
   }
 
+  /** The faults could otherwise leave the library no period in a short run. */
+  void waitForCResult() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + RunCommand.RECOVERY_TIMEOUT.toNanos();
+    while (System.nanoTime() < deadlineNanos
+        && waitForProgress()
+        && recordsByLane.values().stream().noneMatch(RecordFile::hasCResult)) {
+      Thread.sleep(100);
+    }
+  }
+
   /** Returns the sequencer of the highest promised epoch three times in four, else any. */
   private ManagedProcess chooseSequencer(RandomGenerator random) {
     ManagedProcess any = choose(cluster.sequencers, random);

@@ -325,6 +325,9 @@ public final class RunCommand implements Callable<Integer> {
       new UpgradeScenario(cluster, check, injector, history).run(seed % 2 == 0);
     }
     injector.waitUntilFirstLaneIsConnected();
+    if (hasCClient) {
+      injector.waitForCResult();
+    }
     gateway.getFirms().setStage(FixFirm.Stage.RANDOM);
     var operator =
         new RandomOperator(cluster.getConfig(), seed, history.confirmedControls, findings);

@@ -28,6 +28,7 @@ final class CLaneRecorder implements Recorder {
   private @Nullable CLaneClient client;
 
   private long incarnation;
+  private long recordedResultCount;
   private long periodStartNanos = System.nanoTime();
   private long resumePointNanos;
 
@@ -65,6 +66,11 @@ final class CLaneRecorder implements Recorder {
     int callbackCount = current.poll();
     record.markPollComplete();
     long nowNanos = System.nanoTime();
+    if (recordedResultCount == 0 && current.getFinalResultCount() > 0) {
+      // A kill can end the period.
+      recordedResultCount = current.getFinalResultCount();
+      record.add(Entry.createMarker(Kind.C_PERIOD, nowNanos, recordedResultCount, 0));
+    }
     if (current.getEndStatus() != Status.OK || nowNanos - periodStartNanos > MAX_PERIOD_NANOS) {
       endPeriod();
     } else if (nowNanos - resumePointNanos > RESUME_POINT_PERIOD_NANOS) {
@@ -118,6 +124,7 @@ final class CLaneRecorder implements Recorder {
     }
     periodStartNanos = System.nanoTime();
     incarnation = handover.incarnation();
+    recordedResultCount = 0;
     Status status = lane.open(handover.laneDirectory(), handover.lane(), handover.step());
     if (status == Status.OK && javaRecorder.isOfLastClient(handover.laneDirectory())) {
       long nextEventSequence =
@@ -150,7 +157,7 @@ final class CLaneRecorder implements Recorder {
         Entry.createMarker(
             Kind.C_PERIOD,
             periodStartNanos,
-            current.getFinalResultCount(),
+            current.getFinalResultCount() - recordedResultCount,
             current.getEndStatus() == Status.EVENTS_LOST ? current.getResumeStep() : 0));
     javaRecorder.resumeClient();
   }

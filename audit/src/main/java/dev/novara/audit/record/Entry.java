@@ -75,8 +75,8 @@ public record Entry(
     /** The epoch has ended, and its steps from the step on are revoked. The detail is the next. */
     STEPS_REVOKED,
     /**
-     * The C library has closed the lane. The detail is its count of final results. The step is the
-     * resume step if it reported lost events, or 0.
+     * The C library has had its first final results, or closed the lane. The detail is the count of
+     * new ones. The step is the resume step if it reported lost events, or 0.
      */
     C_PERIOD
   }

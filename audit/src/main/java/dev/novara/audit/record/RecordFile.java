@@ -16,6 +16,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.AbstractList;
+import java.util.stream.IntStream;
 
 /**
  * One lane's entries in a sparse mapped file. An entry counts only once it is complete, so the
@@ -117,6 +118,13 @@ public final class RecordFile extends AbstractList<Entry> {
       }
     }
     return 0;
+  }
+
+  /** Returns whether the C library has had a final result. A writer may be running. */
+  public boolean hasCResult() {
+    return IntStream.range(0, size())
+        .mapToObj(this::get)
+        .anyMatch(entry -> entry.kind() == Entry.Kind.C_PERIOD && entry.detail() > 0);
   }
 
   /** Writes the header and the complete entries, without the sparse rest of the file. */
