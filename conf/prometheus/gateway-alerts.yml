@@ -36,3 +36,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.process }} is active but reaches no gateway, so the firms of network lanes cannot trade."
+      - alert: NovaraStandbyWithoutGateway
+        expr: max(min by (process) (novara_ingress_gateways) and on (process) novara_active == 0 and on (process) novara_standby_ready == 1) == 0 and on () (min by (process) (novara_ingress_gateways) > 0 and on (process) novara_active == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No standby reaches a gateway, so the loss of the active sequencer stops the firms of network lanes.

@@ -14,7 +14,7 @@ tests:
       - {series: 'novara_process_up{process="gateway0"}', values: '1x60'}
       - {series: 'novara_gateway_cycles_total{process="gateway0"}', values: '0+100x60'}
       - {series: 'novara_ingress_gateways{process="sequencer0", shard="0"}', values: '1x60'}
-      - {series: 'novara_ingress_gateways{process="sequencer1", shard="0"}', values: '0x60'}
+      - {series: 'novara_ingress_gateways{process="sequencer1", shard="0"}', values: '1x60'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
         eval_time: 1m
@@ -269,3 +269,22 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="NovaraKeysUnconfirmed"}', value: 1}
+
+  - name: the standby loses its link to the gateway
+    interval: 5s
+    input_series:
+      - {series: 'novara_active{process="sequencer0"}', values: '1x60'}
+      - {series: 'novara_synced_replicas{process="sequencer0"}', values: '5x60'}
+      - {series: 'novara_active{process="sequencer1"}', values: '0x60'}
+      - {series: 'novara_standby_ready{process="sequencer1"}', values: '1x60'}
+      - {series: 'novara_process_up{process="gateway0"}', values: '1x60'}
+      - {series: 'novara_ingress_gateways{process="sequencer0", shard="0"}', values: '1x60'}
+      - {series: 'novara_ingress_gateways{process="sequencer1", shard="0"}', values: '1x12 0x48'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="NovaraStandbyWithoutGateway"}', value: 1}

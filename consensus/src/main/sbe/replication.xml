@@ -18,6 +18,7 @@
     <type name="laneIntervals" primitiveType="uint16" length="64"/>
     <type name="laneSteps" primitiveType="int64" length="64"/>
     <type name="gatewayMasks" primitiveType="int64" length="5" presence="optional" nullValue="0"/>
+    <type name="optionalLaneMask" primitiveType="int64" presence="optional" nullValue="0"/>
     <type name="replicaIds" primitiveType="int64" length="5"/>
     <enum name="Flag" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
@@ -173,6 +174,7 @@
     <field name="maxProtocolVersion" id="15" type="uint16"/>
     <field name="membersVersion" id="16" type="int64"/>
     <field name="gatewayMasks" id="17" type="gatewayMasks" sinceVersion="9"/>
+    <field name="detachedLaneMask" id="18" type="optionalLaneMask" sinceVersion="10"/>
   </sbe:message>
   <sbe:message name="ReportsEnd" id="7"/>
   <sbe:message name="ReportsRequest" id="16"/>

@@ -11,6 +11,7 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.Response;
+import dev.novara.client.RevokedSteps;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.replica.storage.ReplicaDirectory;
@@ -208,6 +209,10 @@ class UpgradeTest {
           public void onFinal(Response response) {
             outcomes.add("final " + response.getStep());
           }
+
+          /** The stored file is of another boot, and no close has marked it. */
+          @Override
+          public void onStepsRevoked(RevokedSteps steps) {}
 
           @Override
           public void onEventFinal(OrderEvent event) {

@@ -145,7 +145,10 @@ public final class SequencerNode {
               ingress.timing().getReportIntervalNanos(),
               saltSource.nextLong() ^ clock.nanoTime(),
               clock.nanoTime());
-      pollExchange = pollExchange.andThen(relay::poll);
+      pollExchange =
+          pollExchange
+              .andThen(relay::poll)
+              .andThen(_ -> exchange.publishIncarnation(proposer.getLog().getFinalHistory()));
       for (int shard = 0; shard < ingress.shards().shardCount(); shard++) {
         ingressAgents.add(
             new IngressAgent(

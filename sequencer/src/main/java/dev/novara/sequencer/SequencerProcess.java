@@ -145,6 +145,7 @@ public final class SequencerProcess implements AutoCloseable {
     if (dataLossOverride != null) {
       node.getProposer().acceptDataLoss(dataLossOverride);
     }
+    node.getProposer().getOwnReport().setDetachedLaneSource(mappings::getDetachedLaneMask);
     node.getProposer().getOwnReport().setPriority(member.cpus().size());
     node.getReplicationAgent().setWarmingUp(config.idleMode() == IdleMode.SPIN);
     AgentThreads threads = resources.add(new AgentThreads());

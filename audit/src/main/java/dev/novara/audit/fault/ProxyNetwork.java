@@ -16,9 +16,9 @@ import org.agrona.CloseHelper;
  * A loopback TCP proxy for each link. A blocked direction holds its bytes and delivers them when it
  * is unblocked, as TCP does after a partition.
  */
-final class ProxyNetwork implements AutoCloseable {
+public final class ProxyNetwork implements AutoCloseable {
   /** One direction between two processes. */
-  record Route(String source, String destination) {}
+  public record Route(String source, String destination) {}
 
   private record Connection(Route route, Socket client, Socket server) {}
 
@@ -29,23 +29,23 @@ final class ProxyNetwork implements AutoCloseable {
   private final List<Route> blockedRoutes = new CopyOnWriteArrayList<>();
 
   /** Returns the port through which the source of {@code route} reaches {@code serverPort}. */
-  int addLink(Route route, int serverPort) throws IOException {
+  public int addLink(Route route, int serverPort) throws IOException {
     var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     listeners.add(listener);
     Thread.ofPlatform().daemon().start(() -> acceptConnections(listener, route, serverPort));
     return listener.getLocalPort();
   }
 
-  void block(List<Route> routes) {
+  public void block(List<Route> routes) {
     blockedRoutes.addAll(routes);
   }
 
-  void unblock(List<Route> routes) {
+  public void unblock(List<Route> routes) {
     routes.forEach(blockedRoutes::remove);
   }
 
   /** Closes every connection of {@code processName}, and discards the bytes in flight. */
-  void closeConnections(String processName) {
+  public void closeConnections(String processName) {
     connections.stream()
         .filter(
             c ->

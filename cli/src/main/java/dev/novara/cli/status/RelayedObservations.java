@@ -10,6 +10,7 @@ import dev.novara.consensus.session.ClusterObserver.View;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.ingress.GatewayFault;
+import dev.novara.sequencer.lanefile.LaneFileMappings;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,6 +142,9 @@ final class RelayedObservations {
       counters.put(
           Counters.formatName(CounterNames.LANE_CLIENT_STATE, "lane", lane),
           SequencerReport.getClientState(report.clientLaneMask(), report.senderLaneMask(), lane));
+      if ((report.detachedLaneMask() >>> lane & 1) != 0) {
+        counters.put(Counters.formatName(LaneFileMappings.DETACHED, "lane", lane), 1L);
+      }
     }
     counters.put(CounterNames.STALL, (long) report.stall().value());
   }

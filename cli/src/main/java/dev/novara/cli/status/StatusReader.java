@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.SystemNanoClock;
@@ -35,11 +36,18 @@ public final class StatusReader implements AutoCloseable {
 
   private final ClusterConfig config;
   private final Duration timeout;
+  private final Predicate<Member> isLocal;
   private final FeedQueries queries;
   private final Network network;
 
   /** Needs the operator's key. {@code timeout} is how long to wait for each process. */
   public StatusReader(ClusterConfig config, Duration timeout) {
+    this(config, timeout, member -> ProcessObservation.isLocal(config, member));
+  }
+
+  /** {@code isLocal} tells whether a member belongs to this host. */
+  public StatusReader(ClusterConfig config, Duration timeout, Predicate<Member> isLocal) {
+    this.isLocal = isLocal;
     this.config = config;
     this.timeout = timeout;
     Credentials credentials =
@@ -66,7 +74,7 @@ public final class StatusReader implements AutoCloseable {
     long finalStep =
         StatusEvaluator.getFinalStep(
             Members.listByRole(config, Role.REPLICA).stream()
-                .map(member -> ProcessObservation.read(config, member))
+                .map(member -> ProcessObservation.read(config, member, isLocal))
                 .map(process -> RelayedObservations.complete(process, view))
                 .toList(),
             results);
@@ -168,7 +176,7 @@ public final class StatusReader implements AutoCloseable {
    */
   ProcessObservation observeProcess(Member member, long finalStep) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos() + config.electionTimeoutNanos();
-    ProcessObservation process = ProcessObservation.read(config, member);
+    ProcessObservation process = ProcessObservation.read(config, member, isLocal);
     String cycleCounter =
         member.role() == Role.GATEWAY
             ? CounterNames.GATEWAY_CYCLES
@@ -193,7 +201,7 @@ public final class StatusReader implements AutoCloseable {
         return process.withState(isActive ? ProcessState.PAUSED : ProcessState.LAGGING);
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      process = ProcessObservation.read(config, member);
+      process = ProcessObservation.read(config, member, isLocal);
     }
     return process;
   }

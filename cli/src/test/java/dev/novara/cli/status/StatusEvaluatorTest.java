@@ -240,10 +240,11 @@ class StatusEvaluatorTest {
             leaderClients,
             leaderSenders,
             5,
-            Map.of());
+            Map.of(),
+            0);
     var standby =
         new Report(
-            SequencerState.READY, Stall.NONE, 7, 9, 9, 9, 2, 0b101, standbySenders, 5, Map.of());
+            SequencerState.READY, Stall.NONE, 7, 9, 9, 9, 2, 0b101, standbySenders, 5, Map.of(), 0);
 
     ClusterStatus status = evaluateStatus(new View(5, Map.of(), Map.of(0, leader, 1, standby)));
 
@@ -405,7 +406,8 @@ class StatusEvaluatorTest {
       putProcess(Role.SEQUENCER, index, ProcessState.REMOTE, Map.of());
       putProcess(Role.GATEWAY, index, ProcessState.REMOTE, Map.of());
     }
-    var leader = new Report(SequencerState.ACTIVE, Stall.NONE, 7, 9, 9, 9, 1, 0, 0, 5, leaderMasks);
+    var leader =
+        new Report(SequencerState.ACTIVE, Stall.NONE, 7, 9, 9, 9, 1, 0, 0, 5, leaderMasks, 0);
     var standby =
         new Report(
             SequencerState.READY,
@@ -418,7 +420,8 @@ class StatusEvaluatorTest {
             0,
             0,
             5,
-            Map.of(GatewayFault.NO_LINK, standbyUnlinkedMask));
+            Map.of(GatewayFault.NO_LINK, standbyUnlinkedMask),
+            0);
     var view = new View(5, Map.of(), Map.of(0, leader, 1, standby));
     return StatusEvaluator.evaluate(
         RelayedObservations.completeAll(List.copyOf(processes.values()), view, _ -> false),
@@ -475,6 +478,6 @@ class StatusEvaluatorTest {
   private static Report createReport(
       SequencerState state, Stall stall, long clientLaneMask, int syncedCount) {
     return new Report(
-        state, stall, 7, 1_000, 1_004, 1_000, 0, clientLaneMask, 0, syncedCount, Map.of());
+        state, stall, 7, 1_000, 1_004, 1_000, 0, clientLaneMask, 0, syncedCount, Map.of(), 0);
   }
 }

@@ -70,6 +70,10 @@ public final class MessageReader {
     if (header.version() == OLDEST_VERSION) {
       return getOldestBlockLength(decoder);
     }
+    if (decoder.sbeTemplateId() == ReportDecoder.TEMPLATE_ID
+        && header.version() < ReportDecoder.detachedLaneMaskSinceVersion()) {
+      return ReportDecoder.detachedLaneMaskEncodingOffset();
+    }
     return decoder.sbeTemplateId() == ReplicaStatusDecoder.TEMPLATE_ID
             && header.version() < ReplicaStatusDecoder.formerEpochSinceVersion()
         ? ReplicaStatusDecoder.formerEpochEncodingOffset()

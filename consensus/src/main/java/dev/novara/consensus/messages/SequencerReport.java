@@ -8,6 +8,7 @@ import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.ingress.GatewayFault;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 
 /** The last known state of one sequencer. It affects timing and {@code status}, never safety. */
 public final class SequencerReport {
@@ -45,6 +46,8 @@ public final class SequencerReport {
   private Stall stall = Stall.NONE;
   private final long[] receivedGatewayMasks = new long[GatewayFault.COUNT];
   private IntToLongFunction gatewayMaskSource = index -> receivedGatewayMasks[index];
+  private long receivedDetachedLaneMask;
+  private LongSupplier detachedLaneSource = () -> receivedDetachedLaneMask;
 
   SequencerReport(int sequencerIndex, long timeoutNanos) {
     this.sequencerIndex = sequencerIndex;
@@ -73,6 +76,7 @@ public final class SequencerReport {
     pin = report.pin();
     membersVersion = report.membersVersion();
     maxProtocolVersion = report.maxProtocolVersion();
+    receivedDetachedLaneMask = report.detachedLaneMask();
     for (int index = 0; index < GatewayFault.COUNT; index++) {
       receivedGatewayMasks[index] = report.gatewayMasks(index);
     }
@@ -100,6 +104,7 @@ public final class SequencerReport {
         .stall(stall)
         .pin(pin)
         .membersVersion(membersVersion)
+        .detachedLaneMask(getDetachedLaneMask())
         .maxProtocolVersion(maxProtocolVersion);
   }
 
@@ -150,6 +155,15 @@ public final class SequencerReport {
    */
   public long getGatewayMask(GatewayFault fault) {
     return gatewayMaskSource.applyAsLong(fault.getIndex());
+  }
+
+  public void setDetachedLaneSource(LongSupplier source) {
+    detachedLaneSource = source;
+  }
+
+  /** Returns the local lanes that the sequencer does not serve, because their files are damaged. */
+  public long getDetachedLaneMask() {
+    return detachedLaneSource.getAsLong();
   }
 
   /** Among the sequencers of one lane directory, that with the highest {@code priority} leads. */

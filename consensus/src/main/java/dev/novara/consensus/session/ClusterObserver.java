@@ -72,7 +72,8 @@ public final class ClusterObserver implements Network.Handler {
                   report.clientLaneMask & ~laneMask,
                   report.senderLaneMask,
                   report.syncedCount,
-                  report.gatewayMasks));
+                  report.gatewayMasks,
+                  report.detachedLaneMask));
       return new View(answerCount, faults, newReports);
     }
   }
@@ -89,7 +90,8 @@ public final class ClusterObserver implements Network.Handler {
       long clientLaneMask,
       long senderLaneMask,
       int syncedCount,
-      Map<GatewayFault, Long> gatewayMasks) {
+      Map<GatewayFault, Long> gatewayMasks,
+      long detachedLaneMask) {
     /** Returns whether the report shows {@code fault} for that gateway. */
     public boolean hasGatewayFault(int gatewayIndex, GatewayFault fault) {
       return gatewayIndex < Long.SIZE
@@ -192,7 +194,8 @@ public final class ClusterObserver implements Network.Handler {
                 report.getSenderLaneMask(),
                 report.getSyncedCount(),
                 Arrays.stream(GatewayFault.values())
-                    .collect(Collectors.toMap(fault -> fault, report::getGatewayMask))));
+                    .collect(Collectors.toMap(fault -> fault, report::getGatewayMask)),
+                report.getDetachedLaneMask()));
       }
     }
     return new View(answerCount, faults, copies);

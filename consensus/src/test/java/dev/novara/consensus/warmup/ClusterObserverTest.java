@@ -76,6 +76,15 @@ final class ClusterObserverTest {
     assertThat(report.hasGatewayLink(1)).isTrue();
   }
 
+  @Test
+  void replicasRelayTheDetachedLanes() {
+    cluster.runUntil(cluster.startSequencer(0)::isServing);
+    cluster.getProposer(0).getOwnReport().setDetachedLaneSource(() -> 0b101);
+    cluster.runTimeouts(1);
+
+    assertThat(readView().findLeaderReport().detachedLaneMask()).isEqualTo(0b101);
+  }
+
   private void replaceStorage(int index) {
     cluster.killReplica(index);
     cluster.startReplica(

@@ -125,6 +125,7 @@ public final class BinaryGateway implements AutoCloseable {
               counters.getCounter(CounterNames.GATEWAY_CYCLES),
               health));
     }
+    agents.forEach(agent -> agent.getPort().monitorIncarnation(orderQueries::findIncarnation));
     threads.start(follower, new SleepingIdleStrategy(FOLLOWER_SLEEP_NANOS), CpuAffinity.UNPINNED);
     agents.forEach(agent -> threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED));
     if (acceptor != null) {

@@ -46,6 +46,10 @@ public final class ReplicaQueries {
                 .sum());
   }
 
+  public CompletableFuture<Long> findIncarnation() {
+    return startQuery(FeedQueries::getIncarnation);
+  }
+
   public CompletableFuture<Long> findFinalStep() {
     return startQuery(FeedQueries::getFinalStep);
   }

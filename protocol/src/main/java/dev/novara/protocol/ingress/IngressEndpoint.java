@@ -4,6 +4,7 @@ import static dev.novara.protocol.ingress.IngressMessages.EVENT_BYTES;
 import static dev.novara.protocol.ingress.IngressMessages.RESPONSE_BYTES;
 import static dev.novara.protocol.ingress.IngressMessages.getWord;
 
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.ProtocolVersions;
@@ -27,10 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's end of the links of one shard. Every sequencer connects to it, and it passes binds to
- * the one that serves the highest epoch. One thread uses it.
+ * the one that serves the highest epoch of the replicas' incarnation. One thread uses it.
  */
 public final class IngressEndpoint {
   private static final long[] NO_WORDS = {};
+  private static final long UNKNOWN_INCARNATION = -1;
 
   private final Network network;
   private final NanoClock clock;
@@ -55,6 +57,7 @@ public final class IngressEndpoint {
 
   private long tickSizeCode;
   private long faultBits;
+  private long incarnation = UNKNOWN_INCARNATION;
   private long lastSessionId;
   private long reportNanos;
 
@@ -98,6 +101,37 @@ public final class IngressEndpoint {
   /** Sets the bits of the {@link GatewayFault}s that each later report has. */
   public void setFaultBits(long bits) {
     faultBits = bits;
+  }
+
+  /**
+   * Sets the incarnation of this gateway's replicas. A sequencer of another one is ignored, such as
+   * that of a rehearsed restore, which has the venue's keys and a higher epoch.
+   */
+  public void setIncarnation(long newIncarnation) {
+    if (newIncarnation == incarnation) {
+      return;
+    }
+    incarnation = newIncarnation;
+    for (Link link : List.copyOf(links)) {
+      if (link.isForeignEpoch(link.statedEpoch)) {
+        link.epoch = 0;
+        link.endSessions(UnbindCause.EPOCH_ENDED);
+      }
+    }
+    updateHighestEpoch();
+    dueCancels.values().removeIf(cancel -> isForeignGeneration(cancel.epoch()));
+  }
+
+  /** Returns whether an active sequencer is not known to be of the replicas' incarnation. */
+  public boolean hasUnconfirmedSequencer() {
+    for (int index = 0; index < links.size(); index++) {
+      Link link = links.get(index);
+      if (link.statedEpoch != 0
+          && (incarnation == UNKNOWN_INCARNATION || link.isForeignEpoch(link.statedEpoch))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Ends the current frames, so that the running or the next poll writes them. */
@@ -188,6 +222,15 @@ public final class IngressEndpoint {
    */
   public void markLive(int firm, long timeoutNanos) {
     liveness.markLive(firm, timeoutNanos, clock.nanoTime());
+  }
+
+  private void updateHighestEpoch() {
+    highestEpoch = links.stream().mapToInt(link -> link.epoch).max().orElse(0);
+  }
+
+  private boolean isForeignGeneration(int epoch) {
+    return incarnation != UNKNOWN_INCARNATION
+        && Incarnations.getGeneration(epoch) != Incarnations.getGenerationOfId(incarnation);
   }
 
   private @Nullable Link findLeader() {
@@ -284,7 +327,7 @@ public final class IngressEndpoint {
         links.remove(link);
         link.endSessions(UnbindCause.LINK_LOST);
         // A restore can repeat epochs.
-        highestEpoch = links.stream().mapToInt(other -> other.epoch).max().orElse(0);
+        updateHighestEpoch();
       }
     }
 
@@ -308,7 +351,14 @@ public final class IngressEndpoint {
     /** The sessions with a response or event that is not final. */
     final ArrayList<Session> openSessions = new ArrayList<>();
 
+    /** The epoch of the last Status, and the low half of its incarnation's id, or 0. */
+    int statedEpoch;
+
+    int statedIncarnationBits;
+
+    /** The stated epoch, or 0 while the sequencer is silent or of another incarnation. */
     int epoch;
+
     long lastFinalStep;
     long laneMask;
 
@@ -324,6 +374,14 @@ public final class IngressEndpoint {
       if (tickSizeCode != 0 && !isFirstVersion) {
         writer.beginMessage(IngressMessages.TICK_SIZE, 0, tickSizeCode, 0);
       }
+    }
+
+    /** A sequencer of release 0.6.0 states no id, so only its generation is compared. */
+    boolean isForeignEpoch(int candidateEpoch) {
+      boolean hasOtherId = statedIncarnationBits != 0 && statedIncarnationBits != (int) incarnation;
+      return candidateEpoch != 0
+          && incarnation != UNKNOWN_INCARNATION
+          && (hasOtherId || isForeignGeneration(candidateEpoch));
     }
 
     void sendReservation(Session session) {
@@ -355,7 +413,9 @@ public final class IngressEndpoint {
         if (length > Long.BYTES) {
           clockOffsetNanos = getWord(buffer, offset, 1) - clock.nanoTime();
         }
-        onStatus((int) key, getWord(buffer, offset, 0));
+        statedEpoch = (int) key;
+        statedIncarnationBits = (int) (key >>> Integer.SIZE);
+        onStatus(isForeignEpoch(statedEpoch) ? 0 : statedEpoch, getWord(buffer, offset, 0));
         return;
       }
       if (type == IngressMessages.NETWORK_LANES) {
@@ -364,6 +424,9 @@ public final class IngressEndpoint {
       }
       if (type == IngressMessages.DUE_CANCEL || type == IngressMessages.END_DUE_CANCEL) {
         var cancel = new DueCancel(firm, (int) key, getWord(buffer, offset, 0));
+        if (isForeignEpoch(cancel.epoch())) {
+          return;
+        }
         if (type == IngressMessages.DUE_CANCEL) {
           addDueCancel(cancel);
         } else if (cancel.equals(dueCancels.get(firm))) {

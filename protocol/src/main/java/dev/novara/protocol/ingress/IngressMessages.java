@@ -65,8 +65,8 @@ public final class IngressMessages {
   public static final int TICK_SIZE = 15;
 
   /**
-   * Key: the epoch that the sender serves, or 0. Body: its final step, and from protocol version 2
-   * on its clock in ns.
+   * Key: the epoch that the sender serves, or 0, and in the high half the low half of its
+   * incarnation's id, or 0. Body: its final step, and from protocol version 2 on its clock in ns.
    */
   public static final int STATUS = 16;
 

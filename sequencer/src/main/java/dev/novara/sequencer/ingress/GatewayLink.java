@@ -183,7 +183,7 @@ final class GatewayLink {
   }
 
   /** All responses and events through {@code finalStep} must have been written. */
-  void sendStatus(int epoch, long finalStep, long nowNanos) {
+  void sendStatus(int epoch, long incarnation, long finalStep, long nowNanos) {
     if (isOpen
         && (epoch != sentEpoch
             || finalStep != sentFinalStep
@@ -191,8 +191,9 @@ final class GatewayLink {
       sentEpoch = epoch;
       sentFinalStep = finalStep;
       statusNanos = nowNanos;
+      long key = incarnation << Integer.SIZE | epoch;
       writer
-          .beginMessage(IngressMessages.STATUS, 0, epoch, (isFirstVersion ? 1 : 2) * Long.BYTES)
+          .beginMessage(IngressMessages.STATUS, 0, key, (isFirstVersion ? 1 : 2) * Long.BYTES)
           .putWord(finalStep);
       if (!isFirstVersion) {
         writer.putWord(nowNanos);

@@ -247,7 +247,7 @@ public final class IngressAgent implements Agent {
     long startNanos = clock.nanoTime();
     forwardDueCancels();
     for (GatewayLink link : links) {
-      link.sendStatus(getEpoch(), forwardedStep, startNanos);
+      link.sendStatus(getEpoch(), exchange.getIncarnation(), forwardedStep, startNanos);
       link.getWriter().flush();
     }
     int workCount = network.poll(linkHandler, timeoutNanos);

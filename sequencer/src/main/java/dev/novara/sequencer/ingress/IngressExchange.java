@@ -1,5 +1,6 @@
 package dev.novara.sequencer.ingress;
 
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.ingress.GatewayFault;
 import dev.novara.protocol.ingress.IngressMessages;
@@ -45,6 +46,8 @@ public final class IngressExchange {
   private final long[] cycleCounts;
   private final long[] advanceNanos;
   private volatile boolean isRebuilding;
+  private volatile long incarnation;
+  private EpochHistory finalHistory = EpochHistory.EMPTY;
 
   public IngressExchange(IngressShards shards, RecordExchange records) {
     this.records = records;
@@ -83,6 +86,15 @@ public final class IngressExchange {
     }
     if (epochWord != words.getPlain(EPOCH_WORD)) {
       words.setRelease(EPOCH_WORD, epochWord);
+    }
+  }
+
+  /** Call it before {@link #publishEpoch}, so that no epoch is stated without its incarnation. */
+  @SuppressWarnings("ReferenceEquality") // It is called in each duty cycle.
+  public void publishIncarnation(EpochHistory newFinalHistory) {
+    if (newFinalHistory != finalHistory && newFinalHistory.getLastEpoch() != 0) {
+      finalHistory = newFinalHistory;
+      incarnation = finalHistory.getIncarnation(finalHistory.getLastEpoch());
     }
   }
 
@@ -173,6 +185,10 @@ public final class IngressExchange {
 
   boolean isRebuilding() {
     return isRebuilding;
+  }
+
+  long getIncarnation() {
+    return incarnation;
   }
 
   long getEpochWord() {

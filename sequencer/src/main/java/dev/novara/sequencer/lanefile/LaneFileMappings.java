@@ -8,6 +8,7 @@ import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.WakeUpSignal;
 import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneFileReplacement;
@@ -26,6 +27,8 @@ import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.CompositeAgent;
 import org.agrona.concurrent.NoOpIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
+import org.agrona.concurrent.status.AtomicCounter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sequencer's mappings of the files that clients can write, with the two threads that keep their
@@ -43,6 +46,7 @@ public final class LaneFileMappings implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final ModificationWatcher watcher = resources.add(new ModificationWatcher());
   private final Int2IntHashMap lanesByWatchId = new Int2IntHashMap(-1);
+  private final @Nullable AtomicCounter[] detachedCounters = new AtomicCounter[Limits.MAX_LANES];
   private final Path directory;
   private final long[] requestAddresses;
   private final long[] eventAddresses;
@@ -82,6 +86,16 @@ public final class LaneFileMappings implements AutoCloseable {
     return ringDamage;
   }
 
+  /** Returns the local lanes whose counter {@link #DETACHED} is 1. Any thread may call it. */
+  public long getDetachedLaneMask() {
+    long mask = 0;
+    for (int lane = 0; lane < detachedCounters.length; lane++) {
+      AtomicCounter counter = detachedCounters[lane];
+      mask |= counter == null ? 0 : counter.get() << lane;
+    }
+    return mask;
+  }
+
   /** Sets the count of the round thread's duty cycles. Call it before that thread starts. */
   public void setRoundCycleCounter(LongSupplier counter) {
     roundCycleCounter = counter;
@@ -116,6 +130,7 @@ public final class LaneFileMappings implements AutoCloseable {
         continue;
       }
       int laneIndex = lane;
+      detachedCounters[lane] = counters.getCounter(DETACHED, "lane", lane);
       restorers.add(
           new LaneFileRestorer(
               lanes[lane],
