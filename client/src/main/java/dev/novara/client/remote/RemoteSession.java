@@ -288,7 +288,15 @@ public final class RemoteSession {
     if (connection != null && !hasInput) {
       checkGateway(current, link, nowNanos);
     }
-    current.writer().writeTo(current.stream());
+    try {
+      current.writer().writeTo(current.stream());
+    } catch (IOException exception) {
+      if (connection != null) {
+        throw exception;
+      }
+      // The bind has ended, and linkIndex may already name another gateway.
+      link.fail(exception, nowNanos);
+    }
   }
 
   /** Only an unanswered heartbeat counts against a gateway: the sequencer can be the late one. */

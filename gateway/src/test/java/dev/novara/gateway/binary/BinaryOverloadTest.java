@@ -3,6 +3,7 @@ package dev.novara.gateway.binary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.ConnectionState;
+import dev.novara.client.remote.codec.UnbindEncoder;
 import org.junit.jupiter.api.Test;
 
 final class BinaryOverloadTest {
@@ -28,6 +29,19 @@ final class BinaryOverloadTest {
     countUnboundTicks(50);
 
     assertThat(countUnboundTicks(50)).as("ticks without a session under overload").isZero();
+  }
+
+  @Test
+  void aFailedWriteToTheFormerGatewayKeepsTheConnectionToTheNext() {
+    subject.runUntilSettled();
+    subject.gateways[1].pipes.getFirst().breakingTemplateId = UnbindEncoder.TEMPLATE_ID;
+    subject.pauseTicks[1] = Integer.MAX_VALUE;
+    subject.trySendOrder();
+
+    subject.runUntil(() -> subject.client.getLastFailure().contains("broken pipe"));
+    subject.runUntil(() -> isBound() && subject.client.getGatewayIndex() == 0);
+
+    assertThat(subject.gateways[0].pipes).as("connections to the healthy gateway").hasSize(1);
   }
 
   /** Trades for two seconds, in which each duty cycle of a gateway takes {@code cycleMillis}. */

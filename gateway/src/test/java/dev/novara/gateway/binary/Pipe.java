@@ -15,6 +15,10 @@ final class Pipe implements ByteStream {
   private final ByteBuffer input = ByteBuffer.allocate(CAPACITY);
   private final IntUnaryOperator readLimiter;
   private Pipe peer = this;
+
+  /** The connection breaks when the peer starts a write with a message of this template. */
+  int breakingTemplateId = -1;
+
   private boolean isClosed;
 
   /** {@code readLimiter} turns the count of available bytes into that of one read. */
@@ -43,6 +47,10 @@ final class Pipe implements ByteStream {
 
   @Override
   public boolean write(ByteBuffer source) throws IOException {
+    isClosed |=
+        peer.breakingTemplateId >= 0
+            && source.hasRemaining()
+            && source.get(source.position() + Short.BYTES) == peer.breakingTemplateId;
     if (isClosed || peer.isClosed) {
       throw new IOException("broken pipe");
     }

@@ -28,6 +28,7 @@ final class SimulatedGateway implements Venue {
   static final long FINALITY_BOUND_NANOS = 10_000_000;
 
   final List<BinarySession> sessions = new ArrayList<>();
+  final List<Pipe> pipes = new ArrayList<>();
   final Queue<Runnable> up = new ArrayDeque<>();
   final Queue<Runnable> down = new ArrayDeque<>();
   boolean hasSequencer = true;
@@ -39,7 +40,6 @@ final class SimulatedGateway implements Venue {
   private final ModelLog log;
   private final ModelSequencer sequencer;
   private final LogFollower follower;
-  private final List<Pipe> pipes = new ArrayList<>();
   private final List<BinarySession> scheduledSessions = new ArrayList<>();
   private final List<BinarySession> noticeSessions = new ArrayList<>();
   private final UnsafeBuffer requestRecords =
