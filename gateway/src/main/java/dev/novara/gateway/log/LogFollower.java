@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows the final log while the gateway has clients, and serves their replays: recent steps from
  * a {@link FirmIndex}, and older ones from a {@link Backfill}. It stores nothing.
+ *
+ * <p>Without clients it follows only finality. Any subscription of a gateway makes admission limit
+ * the appliers' lag, for which the first bind or Logon would wait.
  */
 public final class LogFollower implements Agent {
   /** Finds the step before which a firm has had no order, among those through {@code minStep}. */
@@ -37,6 +40,8 @@ public final class LogFollower implements Agent {
 
   private static final System.Logger LOGGER = System.getLogger(LogFollower.class.getName());
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** Each makes a replica replay the log. */
   private static final int MAX_BACKFILL_COUNT = 4;
@@ -55,7 +60,7 @@ public final class LogFollower implements Agent {
   private final ReplicaSelector selector;
   private @Nullable FirmFeed feed;
 
-  /** It is null until {@link #feed} has learned the final step. */
+  /** It is null until there is a client, and {@link #feed} has learned the final step. */
   private @Nullable FirmIndex index;
 
   private long cycleNanos;
@@ -96,17 +101,21 @@ public final class LogFollower implements Agent {
     }
     replays.removeIf(Replay::isEnded);
     replays.forEach(Replay::applyExtension);
-    if (hasClients.getAsBoolean()) {
+    boolean needsRecords = hasClients.getAsBoolean();
+    if (needsRecords) {
       lastClientNanos = nowNanos;
-      feed = feed == null ? openFeed() : feed;
-    } else if (nowNanos - lastClientNanos > IDLE_TIMEOUT_NANOS) {
+    } else if (index != null && nowNanos - lastClientNanos > IDLE_TIMEOUT_NANOS) {
       onClose();
     }
-    FirmFeed current = feed;
-    if (current == null) {
-      return 0;
-    }
+    FirmFeed current = feed == null ? openFeed() : feed;
+    feed = current;
     try {
+      if (index == null && !needsRecords) {
+        current.client.poll(IDLE_POLL_NANOS);
+        selector.checkFinalityFeed(current.client, nowNanos);
+        lastProgressNanos = nowNanos;
+        return 0;
+      }
       int workCount = pollFeed(current, nowNanos);
       FirmIndex currentIndex = index;
       if (currentIndex != null) {

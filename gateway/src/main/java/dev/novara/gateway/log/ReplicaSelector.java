@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
 final class ReplicaSelector {
   static final int NO_CHANGE = -1;
 
+  /** The complete step of a feed without records, which no change of replica delays. */
+  static final long NO_POSITION = -1;
+
   private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** It applies if the other replica would need a replay. */
@@ -34,11 +37,20 @@ final class ReplicaSelector {
 
   /** Call it after each poll of {@code client}. */
   void checkFeed(FeedClient client, long nowNanos) {
+    checkReplica(client, client.getCompleteStep(), nowNanos);
+  }
+
+  /** As {@link #checkFeed}, for finality alone. A slow replica of such a feed slows admission. */
+  void checkFinalityFeed(FeedClient client, long nowNanos) {
+    checkReplica(client, NO_POSITION, nowNanos);
+  }
+
+  private void checkReplica(FeedClient client, long completeStep, long nowNanos) {
     int index = client.getReplicaIndex();
     if (index < 0) {
       return;
     }
-    int nextIndex = selectReplica(index, client.getCompleteStep(), client.isInLongStep(), nowNanos);
+    int nextIndex = selectReplica(index, completeStep, client.isInLongStep(), nowNanos);
     if (nextIndex != NO_CHANGE) {
       LOGGER.log(
           Level.INFO, "a feed moves from replica" + index + ", which lags, to replica" + nextIndex);
@@ -54,7 +66,8 @@ final class ReplicaSelector {
     nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
     stepStartNanos = isInLongStep ? stepStartNanos : nowNanos;
     Lag lag = monitor.pollLags().get(index);
-    boolean needsReplay = isInLongStep || lag.bestStep() - completeStep > monitor.getMaxLiveSteps();
+    long missingSteps = completeStep == NO_POSITION ? 0 : lag.bestStep() - completeStep;
+    boolean needsReplay = isInLongStep || missingSteps > monitor.getMaxLiveSteps();
     // A replay repeats the long step, so the other replica must have been three times as fast.
     long maxLagNanos =
         needsReplay

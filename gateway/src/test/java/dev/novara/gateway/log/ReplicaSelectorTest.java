@@ -72,6 +72,14 @@ final class ReplicaSelectorTest {
     assertThat(listChanges(6000, ownStepByMillis)).containsExactly(new Change(5100, BEST_INDEX));
   }
 
+  @Test
+  void aFeedWithoutRecordsNeedsNoReplay() {
+    otherStepByMillis = millis -> millis + 100 * MAX_LIVE_STEPS;
+
+    assertThat(listChanges(1000, _ -> ReplicaSelector.NO_POSITION))
+        .containsExactly(new Change(300, BEST_INDEX));
+  }
+
   /** The others complete the step after 10 s. */
   @Test
   void aLongStepIsLeftOnlyAfterThreeTimesItsDurationOnAnotherReplica() {
