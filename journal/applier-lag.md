@@ -49,3 +49,15 @@ In a cluster's first minute, C2 took as much of the replicas' CPUs as the applie
 
 **The question:** does an applier with two CPUs of its own keep up with the open, also with 10M resting orders and during snapshots? On one machine, five replicas share a few CPUs with each other and their disk.
 The smallest cluster that answers it has five replicas with two CPUs each, and one sequencer host with eight.
+
+**The answer is no.** These are single runs of `aaded7d1` on AMD EPYC virtual machines, with `bench --config` for 20 s at the most that the sequencer host's generators could offer. There was no gateway, so nothing paced the load, and
+`snapshot_interval_steps` was 40M. Both histories were ok. Each range is over the five replicas, whose counters and threads were sampled every 0.2 s.
+
+| Flow | Applied | The applier's CPU time for a step | Its fastest 0.2 s | Median lag, steps | Greatest lag |
+|---|---|---|---|---|---|
+| `open.toml` | 3.6M/s | 125-152 ns | 6.8-8.8M/s | 6,000-25,000 | 0.9-1.9M |
+| `deep_book.toml`, 10M orders | 1.7M/s | 273-381 ns | 3.7-7.4M/s | 6,000-2.0M | 1.6-9.8M |
+
+The CPU time includes that of about 5% of a CPU for an idle applier, and the deep flow's includes its preload. So these appliers keep up with 3.6M/s, but have nothing to spare at the open's 8M/s, and a deep book puts them seconds behind.
+The estimate of 17-23M/s above was wrong for such machines, where the network's tunnel, the voter, the flush and the compiler share the applier's two CPUs. Pacing is therefore needed on separate machines too.
+The sequencer host could not offer 8M/s beside its round, so that rate itself was not run.

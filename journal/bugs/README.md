@@ -195,6 +195,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`backup` counted a backfilling directory as empty](backup-counts-backfilling-as-empty.md)
 - [A sequencer that restarts in an overload gets only old snapshots (open)](restart-in-overload-gets-old-snapshots.md)
 - [A backfilled replica had no snapshot among its old steps](backfilled-replica-lacks-snapshots.md)
+- [Release 0.6.0 called an intact snapshot of version 2 invalid](old-release-calls-snapshot-invalid.md)
 
 ## Feed
 
@@ -295,6 +296,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A running lane client got no finality after all replicas had moved](running-lane-client-misses-moves.md)
 - [A tracker kept canceled orders of another host](tracker-keeps-canceled-order-of-other-host.md)
 - [A remote client kept a moved gateway's address](remote-client-keeps-old-address.md)
+- [A gateway without a session did not limit the appliers' lag](idle-gateway-does-not-pace-open.md)
 
 ## Cancel on disconnect
 
@@ -523,6 +525,9 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Unconfirmed keys raised no alert](unconfirmed-keys-raise-no-alert.md)
 - [An outage ended the recovery of an imported firm](outage-ends-recovery-of-imported-firm.md)
 - [Input that waited in an overloaded gateway counted as the client's silence](unread-input-counts-as-silence.md)
+- [A detached lane showed only on its sequencer's host](detached-lane-shows-on-one-host.md)
+- [A failed write to the former gateway closed the connection to the next](failed-write-closes-next-gateway.md)
+- [A standby without a gateway raised no alert](standby-without-gateway-raises-no-alert.md)
 
 ## Keys and grants
 

@@ -24,7 +24,8 @@ import java.io.IOException;
  * The stored form of {@link VenueControls}: an int index and a long value for each word that is not
  * 0, by ascending index, then the int -1 and the int last trade price. If the band has an interval,
  * the int reference price follows. If the log has a tick size, the rows of the {@link
- * TickSizeTable} are last.
+ * TickSizeTable} are last. The word of the protocol version may precede all others, so that an
+ * older release names that version instead of an unknown word.
  */
 final class ControlsSnapshot {
   private ControlsSnapshot() {}
@@ -34,11 +35,15 @@ final class ControlsSnapshot {
         controls.getProtocolVersion() == ProtocolVersions.FIRST
             ? VenueControls.REGISTRATION_STEPS
             : STORED_WORDS;
+    if (controls.getWord(VenueControls.PROTOCOL_VERSION) != 0) {
+      writeWord(controls, VenueControls.PROTOCOL_VERSION, output);
+    }
     for (int index = controls.findNextWord(0);
         index < endIndex;
         index = controls.findNextWord(index + 1)) {
-      output.writeInt(index);
-      output.writeLong(controls.getWord(index));
+      if (index != VenueControls.PROTOCOL_VERSION) {
+        writeWord(controls, index, output);
+      }
     }
     output.writeInt(-1);
     output.writeInt(controls.getBand().getLastTradePrice());
@@ -48,6 +53,12 @@ final class ControlsSnapshot {
     if (controls.getTickSizeCode() != 0) {
       controls.getTickSizes().writeRows(output);
     }
+  }
+
+  private static void writeWord(VenueControls controls, int index, DataOutput output)
+      throws IOException {
+    output.writeInt(index);
+    output.writeLong(controls.getWord(index));
   }
 
   /**
@@ -69,7 +80,9 @@ final class ControlsSnapshot {
             "invalid book snapshot: control word " + index + " has the value " + value);
       }
       controls.loadWord(index, value);
-      previousIndex = index;
+      if (index != VenueControls.PROTOCOL_VERSION) {
+        previousIndex = index;
+      }
     }
     readBandPrices(controls, input);
     if (controls.getTickSizeCode() != 0) {

@@ -18,7 +18,9 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +70,18 @@ class VenueControlsTest {
                     Step.createControl(
                         ControlKind.START_VERSION, 0, version + 1, ControlStep.VERSION_MARKER)))
         .hasMessageContaining("install the newer release");
+  }
+
+  @Test
+  void aSnapshotHasTheVersionBeforeAnyWordThatAnOlderReleaseWouldReject() throws IOException {
+    driver.applyStep(
+        Step.createControl(ControlKind.START_VERSION, 0, 2, ControlStep.VERSION_MARKER));
+    var output = new ByteArrayOutputStream();
+
+    ControlsSnapshot.write(book.getControls(), new DataOutputStream(output));
+
+    assertThat(ByteBuffer.wrap(output.toByteArray()).getInt())
+        .isEqualTo(VenueControls.PROTOCOL_VERSION);
   }
 
   @ParameterizedTest
