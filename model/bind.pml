@@ -45,7 +45,7 @@ typedef Sequencer {
   byte state;
   byte client;
   byte token;
-  byte challenge;
+  byte challenges[2];  /* the newest of each client */
   byte fenceStep;      /* 0 until it is committed */
   bool isQueued;       /* the order waits in the ingress thread's queue */
   bool isStaged;       /* the thread has checked it, and not yet published it */
@@ -135,15 +135,20 @@ inline endSession() {
 #ifdef NO_CHALLENGE
 #define isAnswered(bind) true
 #else
-#define isAnswered(bind) (bindToken[bind] == self.challenge)
+#define isAnswered(bind) (bindToken[bind] == self.challenges[bindClient[bind]])
 #endif
+
+inline clearChallenges() {
+  self.challenges[0] = 0;
+  self.challenges[1] = 0
+}
 
 inline acceptBind(bind) {
   endSession();
   self.state = DRAINING;
   self.client = bindClient[bind];
   self.token = bindToken[bind];
-  self.challenge = 0
+  clearChallenges()
 }
 
 #ifdef NO_TOKEN
@@ -199,7 +204,7 @@ end:
   :: d_step {
        self.ingressEpoch != self.epoch && !self.isStaged ->
        self.ingressEpoch = self.epoch;
-       self.challenge = 0;
+       clearChallenges();
        endSession()
      }
 
@@ -207,7 +212,7 @@ end:
   :: atomic {
        isServing && challengeCount < 2 * BINDS && bindCount < BINDS + 1 && (runningClient == 0 || !hasSentBind[1]) ->
        challengeCount++;
-       self.challenge = challengeCount;
+       self.challenges[runningClient] = challengeCount;
        bindToken[bindCount] = challengeCount;
        bindClient[bindCount] = runningClient;
        hasSentBind[runningClient] = true;

@@ -297,6 +297,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A tracker kept canceled orders of another host](tracker-keeps-canceled-order-of-other-host.md)
 - [A remote client kept a moved gateway's address](remote-client-keeps-old-address.md)
 - [A gateway without a session did not limit the appliers' lag](idle-gateway-does-not-pace-open.md)
+- [Two distant clients of one firm voided each other's challenges](clients-void-each-others-challenges.md)
 
 ## Cancel on disconnect
 
@@ -528,6 +529,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A detached lane showed only on its sequencer's host](detached-lane-shows-on-one-host.md)
 - [A failed write to the former gateway closed the connection to the next](failed-write-closes-next-gateway.md)
 - [A standby without a gateway raised no alert](standby-without-gateway-raises-no-alert.md)
+- [The handover that changed the shards canceled a polling client's orders](shard-change-ends-connections.md)
 
 ## Keys and grants
 

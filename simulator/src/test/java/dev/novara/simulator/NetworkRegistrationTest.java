@@ -185,6 +185,20 @@ class NetworkRegistrationTest {
   }
 
   @Test
+  void challengeOfOneClientEndsOnlyWithTheBindOfAnother() {
+    Connection connection = firstGateway.connect(FIRM);
+    Connection other = secondGateway.connect(FIRM);
+    long challenge = waitForChallenge(connection, 1, 0);
+    long otherChallenge = waitForChallenge(other, 2, 0);
+
+    assertThat(exchange(connection, new Bind(1, challenge, 0))).isInstanceOf(Bound.class);
+    connection.commands.add(new Close());
+    cluster.runFor(MILLISECOND);
+
+    assertThat(exchange(other, new Bind(2, otherChallenge, 0))).isInstanceOf(Unbound.class);
+  }
+
+  @Test
   void onlyATakeOverReplacesTheSessionOfASilentGateway() {
     bindClient(firstGateway, 1, 0);
     firstGateway.setPaused(true);

@@ -19,6 +19,7 @@ import java.util.function.IntPredicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each connection's handshake and Logon on a virtual thread, and then passes it on. */
 final class BinaryAcceptor implements AutoCloseable {
@@ -31,13 +32,30 @@ final class BinaryAcceptor implements AutoCloseable {
     final ByteStream stream;
     final MessageReader reader;
     volatile boolean isRevoked;
-    private final SessionPassword password;
 
-    private Login(int firm, String password, ByteStream stream, MessageReader reader) {
+    /** Its session while that moves to another shard's thread, and otherwise null. */
+    @Nullable BinarySession movingSession;
+
+    private final SessionPassword password;
+    private final Consumer<Login> handler;
+
+    private Login(
+        int firm,
+        String password,
+        ByteStream stream,
+        MessageReader reader,
+        Consumer<Login> handler) {
+      this.handler = handler;
       this.firm = firm;
       this.password = new SessionPassword(passwords, firm, password);
       this.stream = stream;
       this.reader = reader;
+    }
+
+    /** Passes the connection to the firm's current shard. The caller must not use it any more. */
+    void moveSession(BinarySession session) {
+      movingSession = session;
+      handler.accept(this);
     }
 
     void close(String reason) {
@@ -97,7 +115,7 @@ final class BinaryAcceptor implements AutoCloseable {
       reader.waitForMessage(stream);
       LogonDecoder logon = reader.decode(new LogonDecoder());
       String password = logon.password();
-      login = new Login(logon.firm(), password, stream, reader);
+      login = new Login(logon.firm(), password, stream, reader, handler);
       reader.consumeMessage();
       if (!isServed.test(login.firm) || !passwords.verifyLogon(login.firm, password)) {
         throw new ProtocolException(

@@ -18,6 +18,7 @@ import dev.novara.protocol.ingress.IngressTiming;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.agrona.MutableDirectBuffer;
@@ -46,17 +47,15 @@ final class BinarySession {
 
   private final ByteStream stream;
   private final MessageReader reader;
-  private final Venue venue;
-  private final MutableDirectBuffer requestRecords;
   private final long finalityBoundNanos;
   private final RequestDecoder request = new RequestDecoder();
   private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
+  private Venue venue;
+  private MutableDirectBuffer requestRecords;
   private @Nullable Binding binding;
 
-  /**
-   * A session that has ended through no act of its client. It reserves the firm for the next bind.
-   */
-  private @Nullable IngressSession lostSession;
+  /** Closes the last bound session, which reserves the firm for the client's next bind. */
+  private @Nullable Runnable reservationCloser;
 
   private @Nullable CompletableFuture<OpenOrders> orderQuery;
   private @Nullable String closeReason;
@@ -217,7 +216,31 @@ final class BinarySession {
 
   void keepReservation(IngressSession session) {
     endReservation();
-    lostSession = session;
+    reservationCloser = session::close;
+  }
+
+  /** Returns whether it has no bind, query or unsent output, and is in no queue of its venue. */
+  boolean canMove() {
+    return closeReason == null
+        && binding == null
+        && orderQuery == null
+        && !isScheduled
+        && !isNoticeScheduled
+        && !isWriteBlocked;
+  }
+
+  /** Starts a move. {@code executor} runs a task on the thread that the session leaves. */
+  void leaveThread(Executor executor) {
+    Runnable closer = reservationCloser;
+    if (closer != null) {
+      reservationCloser = () -> executor.execute(closer);
+    }
+  }
+
+  /** Ends a move, on the thread of {@code newVenue}. */
+  void enterThread(Venue newVenue, MutableDirectBuffer newRequestRecords) {
+    venue = newVenue;
+    requestRecords = newRequestRecords;
   }
 
   void unbind(UnboundCause cause, long challenge) {
@@ -336,10 +359,10 @@ final class BinarySession {
   }
 
   private void endReservation() {
-    if (lostSession != null) {
-      lostSession.close();
+    if (reservationCloser != null) {
+      reservationCloser.run();
     }
-    lostSession = null;
+    reservationCloser = null;
   }
 
   private void startOrderQuery(OrderQueryDecoder message) throws ProtocolException {

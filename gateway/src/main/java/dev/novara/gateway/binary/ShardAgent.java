@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.novara.gateway.binary.BinaryAcceptor.Login;
 import dev.novara.gateway.link.ShardPort;
 import dev.novara.gateway.link.ShardRouter;
+import dev.novara.gateway.link.TaskQueue;
 import dev.novara.gateway.log.LogFollower;
 import dev.novara.gateway.log.Replay;
 import dev.novara.gateway.log.ReplicaQueries;
@@ -18,7 +19,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.channels.SelectionKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -59,6 +62,7 @@ final class ShardAgent implements Agent, Venue {
   private final AtomicCounter cycleCount;
   private final GatewayHealth health;
   private final Queue<Login> newLogins = new ConcurrentLinkedQueue<>();
+  private final TaskQueue tasks;
   private final IdentityHashMap<BinarySession, Member> members = new IdentityHashMap<>();
   private final TwoClassQueue<Member> readableMembers = new TwoClassQueue<>();
   private final TwoClassQueue<BinarySession> scheduledSessions = new TwoClassQueue<>();
@@ -98,6 +102,7 @@ final class ShardAgent implements Agent, Venue {
     endpoint = new IngressEndpoint(network, SystemNanoClock.INSTANCE, timing);
     endpoint.setTickSize(tickSize);
     endpoint.setFaultBits(health.readFaultBits());
+    tasks = new TaskQueue(network::wakeUp);
     port = new ShardPort(endpoint, network::wakeUp);
   }
 
@@ -119,7 +124,7 @@ final class ShardAgent implements Agent, Venue {
   @Override
   public int doWork() {
     cycleCount.increment();
-    int workCount = endpoint.poll(chooseWaitNanos()) + port.poll();
+    int workCount = endpoint.poll(chooseWaitNanos()) + port.poll() + tasks.runTasks();
     long nowNanos = System.nanoTime();
     cycleNanos = nowNanos;
     for (Login login = newLogins.poll(); login != null; login = newLogins.poll()) {
@@ -186,20 +191,25 @@ final class ShardAgent implements Agent, Venue {
   }
 
   private void openSession(Login login, long nowNanos) {
-    var session =
-        new BinarySession(
-            login.firm,
-            login.stream,
-            login.reader,
-            this,
-            requestRecords,
-            finalityBoundNanos,
-            nowNanos);
+    BinarySession session =
+        login.movingSession != null
+            ? login.movingSession
+            : new BinarySession(
+                login.firm,
+                login.stream,
+                login.reader,
+                this,
+                requestRecords,
+                finalityBoundNanos,
+                nowNanos);
+    login.movingSession = null;
+    session.enterThread(this, requestRecords);
     try {
       members.put(session, new Member(session, login));
       // The acceptor may have read more than the Logon.
       session.receiveMessages(nowNanos);
     } catch (IOException _) {
+      session.logOut(false, "the connection closed");
       login.close("the connection closed");
     }
   }
@@ -209,18 +219,31 @@ final class ShardAgent implements Agent, Venue {
       router.setLeaderLaneMask(endpoint.getLeaderLaneMask());
     }
     int boundCount = 0;
+    List<Member> movingMembers = new ArrayList<>();
     for (Member member : members.values()) {
       if (member.login.isRevoked) {
         member.session.logOut(true, "the password was revoked");
-      } else if (!member.session.isBound() && router.findShard(member.login.firm) != shard) {
-        member.session.logOut(false, "the firm's lane has moved to another shard: connect again");
       }
       member.session.checkIdleTimeout(nowNanos);
       boundCount += member.session.isBound() ? 1 : 0;
+      if (!member.isQueued
+          && member.session.canMove()
+          && router.findShard(member.login.firm) != shard) {
+        movingMembers.add(member);
+      }
     }
+    movingMembers.forEach(this::moveMember);
     // All shards add to this counter.
     boundSessionCount.getAndAdd(boundCount - reportedBoundCount);
     reportedBoundCount = boundCount;
+  }
+
+  /** A new connection would interrupt the client's polls, and end its reservation. */
+  private void moveMember(Member member) {
+    members.remove(member.session);
+    member.key.cancel();
+    member.session.leaveThread(tasks::addTask);
+    member.login.moveSession(member.session);
   }
 
   private long chooseWaitNanos() {

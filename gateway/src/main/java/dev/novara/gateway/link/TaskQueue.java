@@ -5,17 +5,17 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Passes tasks to one thread, and wakes it at most once between two of its passes. */
-final class TaskQueue {
+public final class TaskQueue {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSignaled = new AtomicBoolean();
   private final Runnable wakeUp;
 
-  TaskQueue(Runnable wakeUp) {
+  public TaskQueue(Runnable wakeUp) {
     this.wakeUp = wakeUp;
   }
 
   /** Any thread may call it. */
-  void addTask(Runnable task) {
+  public void addTask(Runnable task) {
     tasks.add(task);
     if (!isSignaled.get() && isSignaled.compareAndSet(false, true)) {
       wakeUp.run();
@@ -23,7 +23,7 @@ final class TaskQueue {
   }
 
   /** Returns the count of tasks that it ran. */
-  int runTasks() {
+  public int runTasks() {
     if (isSignaled.get()) {
       isSignaled.set(false);
     }

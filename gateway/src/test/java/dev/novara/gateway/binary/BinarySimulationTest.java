@@ -7,10 +7,14 @@ import dev.novara.client.ConnectionState;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.UnbindCause;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -208,6 +212,27 @@ final class BinarySimulationTest {
 
     long timeoutTickCount = BinarySession.IDLE_TIMEOUT_NANOS / BinarySimulation.TICK_NANOS;
     assertThat((long) tickCount).isBetween(timeoutTickCount * 9 / 10, timeoutTickCount + 10);
+  }
+
+  @Test
+  void aSessionThatMovesToAnotherThreadEndsItsReservationOnTheFormerOne() {
+    startOutage(UnbindCause.EPOCH_ENDED);
+    BinarySession session = subject.gateways[1].sessions.getFirst();
+    subject.runUntil(session::canMove);
+    List<Runnable> formerThreadTasks = new ArrayList<>();
+
+    subject.gateways[1].sessions.remove(session);
+    session.leaveThread(formerThreadTasks::add);
+    session.enterThread(
+        subject.gateways[0], new UnsafeBuffer(new byte[IngressMessages.REQUEST_BYTES]));
+    subject.gateways[0].sessions.add(session);
+    runTicks(10 * TICKS_PER_BOUND);
+    assertThat(session.getCloseReason()).isNull();
+    session.logOut(false, "the gateway is stopping");
+
+    assertThat(subject.sequencer.hasReservation()).isTrue();
+    formerThreadTasks.forEach(Runnable::run);
+    assertThat(subject.sequencer.hasReservation()).isFalse();
   }
 
   private void startOutage(UnbindCause cause) {

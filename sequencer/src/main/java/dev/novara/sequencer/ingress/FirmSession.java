@@ -55,8 +55,7 @@ final class FirmSession {
   /** The last requested fence until it is final, even if its bind has ended. */
   @Nullable Fence fence;
 
-  long challenge;
-  long challengeNanos;
+  final BindChallenges challenges = new BindChallenges();
   boolean isBinding;
 
   // The RecordScheduler owns these.

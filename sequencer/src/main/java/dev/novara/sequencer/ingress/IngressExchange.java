@@ -42,6 +42,7 @@ public final class IngressExchange {
   /** By firm: the least silence that a gateway has reported since the last drain. */
   private final AtomicLongArray silentNanos = new AtomicLongArray(Limits.MAX_FIRMS);
 
+  private final MisroutedReservations misroutedReservations = new MisroutedReservations();
   private final Queue<Fence> fences = new ConcurrentLinkedQueue<>();
   private final long[] cycleCounts;
   private final long[] advanceNanos;
@@ -181,6 +182,10 @@ public final class IngressExchange {
     if (isRebuilding != isNowRebuilding) {
       isRebuilding = isNowRebuilding;
     }
+  }
+
+  MisroutedReservations getMisroutedReservations() {
+    return misroutedReservations;
   }
 
   boolean isRebuilding() {

@@ -12,9 +12,10 @@ import dev.novara.protocol.ingress.UnbindCause;
 import dev.novara.sequencer.ingress.FirmSession.Reservation;
 import dev.novara.sequencer.ingress.FirmSession.State;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.agrona.collections.ArrayListUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,10 @@ final class SessionBinder {
   /** Whether a link's tick size differs from the logged one, which another link still has. */
   private final Predicate<GatewayLink> hasTickSizeConflict;
 
-  /** Whether a link has {@link GatewayLink#areReservationsUnknown}. */
-  private final BooleanSupplier areReservationsUnknown;
+  /** Supplies this shard's links, by the index of their gateway. */
+  private final Supplier<GatewayLink[]> links;
 
+  private final MisroutedReservations misroutedReservations;
   private final VenueControls controls;
   private final IngressTiming timing;
   private final Queue<Fence> fences;
@@ -56,7 +58,8 @@ final class SessionBinder {
       IngressShards shards,
       int shard,
       Predicate<GatewayLink> hasTickSizeConflict,
-      BooleanSupplier areReservationsUnknown,
+      Supplier<GatewayLink[]> links,
+      MisroutedReservations misroutedReservations,
       VenueControls controls,
       IngressTiming timing,
       Queue<Fence> fences,
@@ -65,7 +68,8 @@ final class SessionBinder {
     this.shards = shards;
     this.shard = shard;
     this.hasTickSizeConflict = hasTickSizeConflict;
-    this.areReservationsUnknown = areReservationsUnknown;
+    this.links = links;
+    this.misroutedReservations = misroutedReservations;
     this.controls = controls;
     this.timing = timing;
     this.fences = fences;
@@ -85,7 +89,7 @@ final class SessionBinder {
     for (FirmSession session : sessions) {
       session.unbind(UnbindCause.EPOCH_ENDED);
       session.fence = null;
-      session.challenge = 0;
+      session.challenges.clearChallenges();
     }
   }
 
@@ -108,13 +112,14 @@ final class SessionBinder {
       return;
     }
     FirmSession session = getOrCreateSession(firm);
-    if (!isChallengeAnswered(session, token, nowNanos)) {
-      session.challenge = (long) epoch << Integer.SIZE | Integer.toUnsignedLong(++challengeCount);
-      session.challengeNanos = nowNanos;
-      link.sendUnbound(firm, sessionId, UnbindCause.CHALLENGE, session.challenge);
+    if (!session.challenges.isAnswered(clientId, token, nowNanos)) {
+      long challenge = (long) epoch << Integer.SIZE | Integer.toUnsignedLong(++challengeCount);
+      session.challenges.putChallenge(
+          clientId, challenge, nowNanos + timing.getChallengeTimeoutNanos());
+      link.sendUnbound(firm, sessionId, UnbindCause.CHALLENGE, challenge);
       return;
     }
-    session.challenge = 0;
+    session.challenges.clearChallenges();
     session.unbind(UnbindCause.REPLACED);
     session.state = State.DRAINING;
     session.link = link;
@@ -122,7 +127,7 @@ final class SessionBinder {
     session.clientId = clientId;
     session.awaitsReservations =
         (session.lastClientId == null || session.lastClientId != clientId)
-            && areReservationsUnknown.getAsBoolean();
+            && areReservationsUnknown();
     session.bindNanos = nowNanos;
     session.token = token;
     session.timeoutNanos = timeoutNanos;
@@ -130,6 +135,10 @@ final class SessionBinder {
     session.writesRecords = writesRecords;
     if (session.reservation != null && session.reservation.clientId() != clientId) {
       session.reservation = null;
+    }
+    Reservation misrouted = misroutedReservations.findReservation(firm);
+    if (misrouted != null && misrouted.clientId() != clientId) {
+      misroutedReservations.removeReservation(firm, misrouted);
     }
     if (!session.isBinding) {
       session.isBinding = true;
@@ -150,6 +159,9 @@ final class SessionBinder {
     if (session.reservation == null || !reservation.isOlderThan(session.reservation)) {
       session.reservation = reservation;
       session.lastClientId = reservation.clientId();
+      if (shards.findShard(firm) != shard) {
+        misroutedReservations.addReservation(firm, reservation);
+      }
       if (session.state == State.DRAINING
           && session.awaitsReservations
           && session.clientId != reservation.clientId()) {
@@ -162,10 +174,8 @@ final class SessionBinder {
    * Returns whether a gateway has reported a session of {@code firm} after {@code earlierEpoch}.
    */
   boolean hasReservationAfter(int firm, int earlierEpoch) {
-    FirmSession session = sessionsByFirm[firm];
-    return session != null
-        && session.reservation != null
-        && session.reservation.epoch() > earlierEpoch;
+    Reservation reservation = findNewestReservation(firm);
+    return reservation != null && reservation.epoch() > earlierEpoch;
   }
 
   void onReservationEnd(GatewayLink link, long sessionId, int firm) {
@@ -174,7 +184,7 @@ final class SessionBinder {
         && session.reservation != null
         && link.equals(session.reservation.link())
         && session.reservation.sessionId() == sessionId) {
-      session.reservation = null;
+      endReservation(session);
     }
   }
 
@@ -190,7 +200,7 @@ final class SessionBinder {
     unbindSessions(session -> link.equals(session.link), UnbindCause.LINK_LOST);
     for (FirmSession session : sessions) {
       if (session.reservation != null && link.equals(session.reservation.link())) {
-        session.reservation = null;
+        endReservation(session);
       }
     }
   }
@@ -262,7 +272,7 @@ final class SessionBinder {
   private boolean isDeferred(FirmSession session, long nowNanos) {
     return session.awaitsReservations
         && nowNanos - session.bindNanos <= timing.getLeaderTimeoutNanos()
-        && areReservationsUnknown.getAsBoolean();
+        && areReservationsUnknown();
   }
 
   private long selectTickSizeCode(@Nullable GatewayLink link) {
@@ -302,19 +312,33 @@ final class SessionBinder {
   }
 
   /** Returns the gateway of another client that has the firm's session, or else its reservation. */
-  private static @Nullable GatewayLink findLinkOfOtherClient(FirmSession session, long clientId) {
+  private @Nullable GatewayLink findLinkOfOtherClient(FirmSession session, long clientId) {
     if (session.link != null) {
       return session.clientId == clientId ? null : session.link;
     }
-    Reservation reservation = session.reservation;
-    return reservation == null || reservation.clientId() == clientId ? null : reservation.link();
+    Reservation reservation = findNewestReservation(session.firm);
+    if (reservation == null || reservation.clientId() == clientId) {
+      return null;
+    }
+    // Another shard can have learned of an added gateway first.
+    int gatewayIndex = reservation.link().getGatewayIndex();
+    return gatewayIndex < links.get().length ? links.get()[gatewayIndex] : null;
   }
 
-  /** A bind that a paused gateway has kept proves nothing about its client. */
-  private boolean isChallengeAnswered(FirmSession session, long token, long nowNanos) {
-    return token != 0
-        && token == session.challenge
-        && nowNanos - session.challengeNanos <= timing.getChallengeTimeoutNanos();
+  private @Nullable Reservation findNewestReservation(int firm) {
+    FirmSession session = sessionsByFirm[firm];
+    Reservation own = session == null ? null : session.reservation;
+    Reservation misrouted = misroutedReservations.findReservation(firm);
+    return misrouted == null || (own != null && !own.isOlderThan(misrouted)) ? own : misrouted;
+  }
+
+  private void endReservation(FirmSession session) {
+    misroutedReservations.removeReservation(session.firm, requireNonNull(session.reservation));
+    session.reservation = null;
+  }
+
+  private boolean areReservationsUnknown() {
+    return Arrays.stream(links.get()).anyMatch(GatewayLink::areReservationsUnknown);
   }
 
   /** The firm has no request between its fence and {@code finalStep}, which is as good a fence. */
