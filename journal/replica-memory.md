@@ -38,3 +38,12 @@ Resident MiB of the five replicas, by seconds since their start. Pruning begins 
 The second run applied 258M steps. With the queue of deferred blocks ([feed.md](feed.md)), which adds 32 MiB, a run of 150 s
 and 172M steps with a `tail` every 15 s stayed at 489-501 MB from the 20th second on; no replica changed by more than 2 MB.
 The ten-minute run at 40M/s was not repeated for this entry.
+
+## Fetched snapshots on the heap
+
+An independent model tester suspected that the snapshot of a full book, up to 412 MiB, exhausts the heap of 1 GiB. By calculation it does not; no full book was run for this.
+
+| Process | Old generation | Live heap of a small venue, measured | Snapshots at once |
+|---|---|---|---|
+| Replica | 960 MiB | 14 MiB | Two, if it catches up while it backfills |
+| Sequencer | 928 MiB | 27 MiB | One. It fetches nothing until the book has loaded it, and a snapshot is final, so only a forced election could discard it earlier. |

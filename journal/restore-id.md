@@ -27,4 +27,4 @@ Three messages have 8 more bytes. Two directories that granted an election of an
 - The counts of disks remain for directories without an id, which release 0.6.0 writes. Without them, those would lose a last copy or adopt old steps.
 - Four or five disks of the first restore are a cluster in which one replica was restored again, or none.
 - A wiped disk, an unused directory and a reboot are two known losses and a possible third, for which every cluster waits. The forced election now needs no emptied replica.
-- Clients and gateways do not see the id. It ends neither the [wait of a verifier](bugs/second-restore-with-only-a-feed.md) nor the [repeated OrderID](bugs/restore-repeats-exec-id.md).
+- Clients and gateways do not see the id. The [wait of a verifier](bugs/second-restore-with-only-a-feed.md) and the [repeated OrderID](bugs/restore-repeats-exec-id.md) have fixes of their own.

@@ -210,6 +210,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Feed handshakes blocked the gateway's lane thread](feed-handshakes-block-lane-thread.md)
 - [`FeedClient` skipped records after a listener threw](feed-listener-exception-skips-records.md)
 - [A `FeedClient` missed a restore of the last steps that it delivered](feed-misses-restore-before-finality.md)
+- [A new subscriber took an abandoned history from a replica that had missed a restore](subscriber-reads-former-replica-after-restore.md)
 - [A feed reader that polled rarely never connected](feed-slow-poll-never-connects.md)
 - [A feed reader stayed on a partitioned or slow replica](feed-stays-on-partitioned-replica.md)
 - [Replicas signed a fill of a firm that does not exist](fill-certificate-hidden-firm.md)

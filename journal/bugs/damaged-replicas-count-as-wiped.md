@@ -14,6 +14,8 @@
 | A second record behind the metadata's | Chosen. Release 0.6.0 ignores it, and erases it with its next update, so it never becomes stale. |
 
 - **Limits:** The end is unknown if the damage includes it, or if the host record shows a rollback. If both replicas were ahead of all others, the disks equal those after the loss of all three copies of a final block, and the cluster waits.
+- **Model:** `FORMER_ENDS` passes with three epochs of one block and three disk faults. With two epochs of two blocks, the search was stopped after 89M states without an error.
+- **Reproduction:** Five real replicas elected after such damage and the loss of their host records, also when the damaged two started twice. `inspect` of release 0.6.0 read such a directory.
 - **Cost:** 12 bytes in a status, and one more scan of the last segment at a start that finds damage.
 - **Tests:** `ReplicaScenarioTest.twoReplicasWithDamageInBlocksThatAreNotFinalElectAfterAPowerLoss` and `RollbackTest.twoDamagedReplicasElectAfterAPowerLossIfAnotherLogIsAsHigh` fail with the old rule. `GroupDamageTest` checks the stored end.
   They replace `damageToABlockThatIsNotFinalKeepsTheVote`, which demanded the first option.

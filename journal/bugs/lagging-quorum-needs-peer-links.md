@@ -14,3 +14,4 @@
 
 - **Cost:** None while a peer supplies the blocks. Otherwise the responses of 256 KiB pass the sequencer's replication thread, and delay the source's votes.
 - **Test:** `RelayScenarioTest`, whose three cases make no progress without the relay.
+- **Reproduction:** Holds on real processes.

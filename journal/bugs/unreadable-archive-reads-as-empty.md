@@ -13,6 +13,8 @@
 | Compare device numbers | Rejected: a bind mount has the number of its source. |
 | A marker in the archive and one in the directory, once link(2) has failed | Chosen. A link fails across any two mounts. |
 
-- **Limits:** An archive of an earlier release gets its markers at the next start at which it is mounted (`externalArchiveOfAnEarlierReleaseIsMarkedWithoutAPrune`). A replica that is down still counts as lacking the steps after 10 s.
+- **Limits:** An archive of an earlier release gets its markers at the next start at which it is mounted (`externalArchiveOfAnEarlierReleaseIsMarkedWithoutAPrune`). Until then, its empty mount point equals an archive whose files the operator has deleted.
+- **A replica that is down** counted as lacking the steps after 10 s, so a gateway's `--accept-data-loss` could discard sessions whose steps that replica had. The exception is now an outage until all five have answered.
+  A replica that is lost for good answers once it runs on an empty directory. `FeedSubscriptionTest.prunedStepsFailAlsoWhileOneReplicaIsDown` fails without that.
 - **Tests:** `FileSystemDiskTest.danglingArchiveLinkIsAnError` and `emptyMountPointIsAnErrorForReadersAndWriters`, `LogArchiveTest.unreadableSegmentIsAnErrorAndNoGap` and `FeedSubscriptionTest.unreadableArchiveIsAnOutageAndNoLoss` failed before the fix.
   `GatewayRestartTest.searchForMarkersWaitsForAnUnavailableArchive` runs the gateway's case on real processes.

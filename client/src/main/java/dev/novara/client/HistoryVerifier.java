@@ -54,6 +54,16 @@ public final class HistoryVerifier {
     }
   }
 
+  /**
+   * Checks the last history of {@link #verifyFinality} as that of the running venue. Call it while
+   * the feed {@linkplain dev.novara.client.feed.FeedClient#isCurrent is current}.
+   *
+   * @throws HistoryDivergedException if that history ends before the oldest known epoch
+   */
+  public void verifyCurrentHistory() {
+    knownHistory.verifyCurrentEpochCount(verifiedHistory.entries().size());
+  }
+
   /** Returns the last final step, or -1 until a replica has had every used step. */
   public long getVerifiedStep() {
     return verifiedStep;

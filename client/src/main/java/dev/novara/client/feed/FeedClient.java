@@ -60,6 +60,7 @@ public final class FeedClient implements AutoCloseable {
   private final long timeoutNanos;
   private final SubscriptionDecoder decoder;
   private final ReplicaFailures failures;
+  private final FirstReplicaFilter firstReplicaFilter;
   private final DeliveryMonitor monitor;
   private final LinkDelayMonitor delayMonitor;
   private final Network.Handler handler = new ConnectionHandler();
@@ -150,6 +151,7 @@ public final class FeedClient implements AutoCloseable {
     replicaIndex = firstReplicaIndex % feedAddresses.size();
     decoder = new SubscriptionDecoder(listener);
     failures = new ReplicaFailures(feedAddresses.size(), timeoutNanos);
+    firstReplicaFilter = new FirstReplicaFilter(feedAddresses.size());
     monitor = new DeliveryMonitor(timeoutNanos);
     delayMonitor = new LinkDelayMonitor(this::connectToReplica, feedAddresses.size(), timeoutNanos);
     connectNanos = clock.nanoTime();
@@ -528,7 +530,7 @@ public final class FeedClient implements AutoCloseable {
         var error =
             FeedMessages.decodeEnum(FeedError.class, FeedMessages.getOption(buffer, offset));
         boolean isArchiveUnavailable = error == FeedError.ARCHIVE_UNAVAILABLE;
-        failures.setArchiveUnavailable(replicaIndex, isArchiveUnavailable);
+        failures.recordError(replicaIndex, error);
         // An archive usually needs an operator, so the subscriber gets an exception.
         switchReplica(error.getDescription(), isArchiveUnavailable || !error.isTemporary());
         if (error == FeedError.KEY_REVOKED) {
@@ -536,6 +538,12 @@ public final class FeedClient implements AutoCloseable {
           fatalFailure = failures.getLastFailure();
           isKeyRevoked = true;
         }
+        return;
+      }
+      if (type == FeedMessages.FINALITY
+          && FeedMessages.getOption(buffer, offset) == 0
+          && decoder.isHistoryUnknown()
+          && !checkFirstReplica()) {
         return;
       }
       decoder.acceptMessage(type, buffer, offset, length);
@@ -555,6 +563,21 @@ public final class FeedClient implements AutoCloseable {
       }
       throw failure;
     }
+  }
+
+  /** Returns whether the replica, which has no sequencer, may serve. Otherwise it is left. */
+  private boolean checkFirstReplica() {
+    FirstReplicaFilter.Decision decision =
+        firstReplicaFilter.checkReplica(decoder.getLastReceivedEpoch(), failures.getFailureCount());
+    switch (decision) {
+      case SKIP -> {
+        disconnect();
+        replicaIndex = (replicaIndex + 1) % feedAddresses.size();
+      }
+      case REFUSE -> switchReplica("it has missed a restore or a forced election", false);
+      case ACCEPT -> {}
+    }
+    return decision == FirstReplicaFilter.Decision.ACCEPT;
   }
 
   private void deliverMessage(int type, DirectBuffer buffer, int offset, int length) {

@@ -29,7 +29,8 @@ public final class FeedException extends NovaraException {
 
   /**
    * Returns true if a query failed only because the replicas were unreachable or not ready, or if a
-   * subscription ended while a replica could not read its archive. A repetition can then succeed.
+   * subscription ended while a replica or its archive was unavailable. A repetition can then
+   * succeed.
    */
   public boolean isOutage() {
     return isOutage;

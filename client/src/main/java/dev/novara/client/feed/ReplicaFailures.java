@@ -1,6 +1,7 @@
 package dev.novara.client.feed;
 
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.feed.FeedError;
 import dev.novara.protocol.net.Principal;
 import java.util.BitSet;
 import java.util.Objects;
@@ -15,6 +16,7 @@ final class ReplicaFailures {
   private final String[] failures;
   private final BitSet refusingReplicas = new BitSet();
   private final BitSet unavailableArchives = new BitSet();
+  private boolean isStepPruned;
   private final long timeoutNanos;
   private int failureCount;
   private String lastFailure = "";
@@ -54,15 +56,18 @@ final class ReplicaFailures {
   void clearRefusals() {
     refusingReplicas.clear();
     unavailableArchives.clear();
+    isStepPruned = false;
   }
 
-  void setArchiveUnavailable(int replicaIndex, boolean isUnavailable) {
-    unavailableArchives.set(replicaIndex, isUnavailable);
+  void recordError(int replicaIndex, FeedError error) {
+    unavailableArchives.set(replicaIndex, error == FeedError.ARCHIVE_UNAVAILABLE);
+    isStepPruned |= error == FeedError.PRUNED;
   }
 
-  /** Returns whether a replica may have the steps in an archive that it cannot read now. */
+  /** Returns whether the steps may be in the archive of a replica that cannot serve them now. */
   boolean hasUnavailableArchive() {
-    return !unavailableArchives.isEmpty();
+    return !unavailableArchives.isEmpty()
+        || (isStepPruned && refusingReplicas.cardinality() < failures.length);
   }
 
   /**

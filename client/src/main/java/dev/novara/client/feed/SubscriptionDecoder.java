@@ -104,6 +104,16 @@ final class SubscriptionDecoder {
     requestId = (requestId + 1) & Integer.MAX_VALUE;
   }
 
+  /** Returns whether no replica's history has been accepted yet. */
+  boolean isHistoryUnknown() {
+    return history.entries().isEmpty();
+  }
+
+  /** Returns the last epoch that the current request has received, or 0. */
+  int getLastReceivedEpoch() {
+    return receivedEpochs.isEmpty() ? 0 : receivedEpochs.getLast().epoch();
+  }
+
   int getRequestId() {
     return requestId;
   }

@@ -279,6 +279,9 @@ public final class CacheFollower implements AutoCloseable {
         listener.onCommit(number, commit);
       }
     }
+    if (lastStep < 0 && log.isCurrent()) {
+      lanes.forEach(LaneCache::verifyCurrentHistory);
+    }
     lanes.forEach(lane -> lane.advanceTo(lastStep));
     if (lastStep == source.getCompleteStep() && log.isCurrent()) {
       currentNanos = clock.nanoTime();

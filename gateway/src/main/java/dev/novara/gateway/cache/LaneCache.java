@@ -96,6 +96,11 @@ public final class LaneCache {
     Objects.requireNonNull(history).verifyFinality(finalStep, epochs);
   }
 
+  /** As {@link HistoryVerifier#verifyCurrentHistory}. */
+  void verifyCurrentHistory() {
+    Objects.requireNonNull(history).verifyCurrentHistory();
+  }
+
   public FirmCache getFirm(int firm) {
     FirmCache cache = firms.get(firm);
     if (cache == null) {

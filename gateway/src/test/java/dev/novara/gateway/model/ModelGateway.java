@@ -227,7 +227,7 @@ public final class ModelGateway implements FirmLink {
       if (count > 0) {
         listener.onProgress(completeStep);
       }
-      isCurrent = venue.hasSequencer && completeStep == venue.finalStep;
+      isCurrent = venue.hasSequencer && completeStep >= venue.finalStep;
       return count;
     }
 

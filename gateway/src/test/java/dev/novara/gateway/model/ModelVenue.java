@@ -244,6 +244,12 @@ public final class ModelVenue {
     startEpoch(keptStep);
   }
 
+  /** As {@link #restoreLog}, in the generation of the previous restore. */
+  public void restoreLogAgain(int maxStep) {
+    lastEpoch = Incarnations.getInitialPromise(Incarnations.getGeneration(lastEpoch) - 1);
+    restoreLog(maxStep);
+  }
+
   FirmBinding bind(
       ModelGateway gateway,
       int firm,

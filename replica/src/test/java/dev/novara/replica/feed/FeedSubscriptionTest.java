@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.feed.FeedException;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.storage.disk.DiskFailureException;
@@ -214,6 +215,48 @@ class FeedSubscriptionTest extends FeedFixture {
   }
 
   @Test
+  void newSubscriberTakesNoStepFromAReplicaThatMissedARestore() {
+    assertNoAbandonedStepIsDelivered();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "that replica equals the only survivor of a venue that was not restored",
+      failure = "last delivered step")
+  void newSubscriberThatReachesOnlyAReplicaThatMissedARestoreTakesNoStep() {
+    replicas.stream().skip(1).forEach(ScriptedReplica::stop);
+
+    assertNoAbandonedStepIsDelivered();
+  }
+
+  private void assertNoAbandonedStepIsDelivered() {
+    log.addRandomBlocks(2);
+    applyLog();
+    long restoredStep = log.getLastStep();
+    log.addRandomBlocks(2);
+    replicas.getFirst().finalizeBlocks(log);
+    replicas.getFirst().hasSequencer = false;
+
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntil(() -> subscriber.progressStep >= restoredStep);
+    runCycles(100);
+
+    assertThat(subscriber.progressStep).as("last delivered step").isEqualTo(restoredStep);
+  }
+
+  @Test
+  void newSubscriberReadsFromReplicasWithoutASequencer() {
+    log.addRandomBlocks(2);
+    applyLog();
+    replicas.forEach(replica -> replica.hasSequencer = false);
+
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntilComplete(subscriber);
+
+    assertThat(subscriber.client.getFailureCount()).isZero();
+  }
+
+  @Test
   void leavesAReplicaThatHearsTheSequencerButCannotFlush() {
     log.addRandomBlocks(2);
     applyLog();
@@ -334,8 +377,16 @@ class FeedSubscriptionTest extends FeedFixture {
     replicas.get(2).stop();
     RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
     assertThatThrownBy(() -> runUntilComplete(subscriber))
-        .isInstanceOf(FeedException.class)
-        .hasMessageContainingAll("step 1", "pruned", "replica2: ");
+        .hasMessageContainingAll("step 1", "pruned", "replica2: ")
+        .isInstanceOfSatisfying(
+            FeedException.class, exception -> assertThat(exception.isOutage()).isTrue());
+
+    replicas.get(2).start();
+    finalizeLog();
+    RecordingSubscriber later = subscribe(OPERATOR, 1, ALL);
+    assertThatThrownBy(() -> runUntilComplete(later))
+        .isInstanceOfSatisfying(
+            FeedException.class, exception -> assertThat(exception.isOutage()).isFalse());
   }
 
   @ParameterizedTest
