@@ -190,6 +190,7 @@ public final class IngressEndpoint {
     if (firm < 0 || firm >= Limits.MAX_FIRMS) {
       throw new IllegalArgumentException("firm " + firm + " is not below " + Limits.MAX_FIRMS);
     }
+    liveness.recordBind(firm, token, clock.nanoTime());
     Link leader = findLeader();
     var session = new Session(++lastSessionId, firm, clientId, leader, listener);
     if (leader == null) {
@@ -590,6 +591,9 @@ public final class IngressEndpoint {
         isEnded = true;
         if (link != null) {
           link.sessions.remove(id);
+        }
+        if (challenge != 0) {
+          liveness.recordChallenge(firm, challenge, clock.nanoTime());
         }
         listener.onUnbound(cause, challenge);
       }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Records for one gateway thread when each firm's clients have polled, and with which timeout. */
 final class LivenessTracker {
@@ -35,6 +36,13 @@ final class LivenessTracker {
   private final long intervalNanos;
   private final Int2ObjectHashMap<List<Mark>> marksByFirm = new Int2ObjectHashMap<>();
   private final BitSet markedFirms = new BitSet(Limits.MAX_FIRMS);
+
+  /** By firm: the last challenge that this thread has passed on since its last pause. */
+  private final Long2LongHashMap challengesByFirm = new Long2LongHashMap(0);
+
+  /** The firms that have answered such a challenge, and whose input is therefore not old. */
+  private final BitSet currentFirms = new BitSet(Limits.MAX_FIRMS);
+
   private long cycleNanos;
   private long pauseStartNanos;
 
@@ -50,18 +58,36 @@ final class LivenessTracker {
   void recordCycle(long nowNanos) {
     long gapNanos = nowNanos - cycleNanos;
     backlogNanos = Math.max(0, backlogNanos - Math.min(gapNanos, intervalNanos));
-    if (backlogNanos == 0 && gapNanos > PAUSE_INTERVALS * intervalNanos) {
-      pauseStartNanos = cycleNanos;
-      backlogNanos = PAUSE_INTERVALS * intervalNanos;
+    if (gapNanos > PAUSE_INTERVALS * intervalNanos) {
+      challengesByFirm.clear();
+      currentFirms.clear();
+      if (backlogNanos == 0) {
+        pauseStartNanos = cycleNanos;
+        backlogNanos = PAUSE_INTERVALS * intervalNanos;
+      }
     }
     cycleNanos = nowNanos;
+  }
+
+  /** Records a challenge that goes to a client of {@code firm}. It must not be 0. */
+  void recordChallenge(int firm, long challenge, long nowNanos) {
+    recordCycle(nowNanos);
+    challengesByFirm.put(firm, challenge);
+  }
+
+  /** Records a bind. Its registration is new, so polls from before a pause would not sustain it. */
+  void recordBind(int firm, long challenge, long nowNanos) {
+    recordCycle(nowNanos);
+    if (challenge != 0 && challengesByFirm.get(firm) == challenge) {
+      currentFirms.set(firm);
+    }
   }
 
   /** Records a message. One that may have waited during a pause counts from that pause's start. */
   void markLive(int firm, long timeoutNanos, long nowNanos) {
     recordCycle(nowNanos);
     long messageNanos =
-        backlogNanos == 0
+        backlogNanos == 0 || currentFirms.get(firm)
             ? nowNanos
             : pauseStartNanos + PAUSE_INTERVALS * intervalNanos - backlogNanos;
     long endNanos = messageNanos + timeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT;
