@@ -40,6 +40,19 @@ Without a gateway, no running client waits for an applier. `bench --workload wor
 
 The second rule made normal trading pay for the open. The third cannot act within one open of 80M requests. It leaves [a restart in a long overload](bugs/restart-in-overload-gets-old-snapshots.md) slow.
 
+## With a deep book
+
+One run had 15.4M resting orders, 20 s at 40M requests/s offered, and two gateways that were still warming up. The host was so loaded that `novara --version` took 3.3 s.
+
+| Measure | Result | Target |
+|---|---|---|
+| Lanes applied | 0.5-3.6M/s | |
+| A remote firm is bound again after a handover, and after its gateway's exit | 273 ms, 64 ms | 200 ms |
+| A FIX firm's final report, p50 and p99 | 120 ms, 4.3 s | 50 ms at p99 |
+| `controls`, `orders` and `halt`, with the start of their JVM | 3.6 s, 2.0 s, 3.0 s | 1 s |
+
+The cause of the FIX tail was not found. The gateways' feeds changed their replica up to once a second.
+
 ## What the applier spends
 
 In a profile under load, decoding took about a fifth of the applier, the records and their removed prices a sixth, and the book most of the rest. No part was wasted.
