@@ -52,4 +52,5 @@ The model has 1,673,542 states with three commands. A search with four was stopp
 - A change that reached only an unreachable server takes effect when a later command finds it there.
 - A subscription uses one replica, so it has no quorum that could show a replacement.
 - A key that release 0.6.0 adds to a list with rounds has that list's version. If this release then issues a key from it, a second return to 0.6.0 and a rotation there break the issued key.
-- `key replace` of release 0.6.0 writes a time, so after a rotation by this release it selects the secrets from before that rotation.
+- `key replace` of release 0.6.0 writes a time, so after a rotation by this release it selects the secrets from before that rotation. `MemberListTest.retiredKeyDerivesNoKeyThatTheEarlierReleaseIssuesAfterARollback` is expected to fail.
+  That release's code is fixed, so the remedy would be versions that are times until `upgrade finish`. By reasoning, that brings back the [lost final step](bugs/equal-list-versions-lose-final-step.md) and the [theft that does not end](bugs/fast-clock-keeps-old-issuing-secret.md) for every such cluster, and not only after a rollback.

@@ -5,4 +5,4 @@
 - **Cause:** The sequencer's report did not have the detached lanes.
 - **Fix:** It has them in an appended field.
 - **Cost:** 8 bytes in each report.
-- **Test:** `StatusAgreementTest` and `ClusterObserverTest.replicasRelayTheDetachedLanes`.
+- **Test:** `StatusAgreementTest` and `ClusterObserverTest.replicasRelayTheDetachedLanesAndANetworkSender`.

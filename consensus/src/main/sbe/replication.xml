@@ -175,6 +175,7 @@
     <field name="membersVersion" id="16" type="int64"/>
     <field name="gatewayMasks" id="17" type="gatewayMasks" sinceVersion="9"/>
     <field name="detachedLaneMask" id="18" type="optionalLaneMask" sinceVersion="10"/>
+    <field name="networkSender" id="19" type="Flag" sinceVersion="10"/>
   </sbe:message>
   <sbe:message name="ReportsEnd" id="7"/>
   <sbe:message name="ReportsRequest" id="16"/>

@@ -44,7 +44,8 @@ public final class MetricsCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     var reloader = new ConfigReloader(configOption.getFile());
     Members.leavePinnedCpus(reloader.getConfig());
-    var health = new HealthCollector(() -> StatusCommand.readStatus(reloader.getConfig()).health());
+    var statusReader = new RepeatedStatusReader();
+    var health = new HealthCollector(() -> statusReader.readStatus(reloader.getConfig()).health());
     var registry = new PrometheusRegistry();
     registry.register(new CountersCollector(reloader::getConfig, exposesLanes));
     registry.register(health);

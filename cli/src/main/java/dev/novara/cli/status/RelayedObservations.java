@@ -31,6 +31,9 @@ final class RelayedObservations {
   /** Is 1 for a sequencer that has a link to none of the gateways. */
   static final String WITHOUT_GATEWAY = "without_gateway";
 
+  /** Is 1 for a sequencer to which a firm of a network lane has sent a request recently. */
+  static final String NETWORK_SENDER = "network_sender";
+
   private RelayedObservations() {}
 
   /** Without its counters file, a local process looks stopped, but it may be running. */
@@ -122,6 +125,10 @@ final class RelayedObservations {
           counters.putIfAbsent(fault.getCounterName(), 1L);
         }
       }
+    }
+    Report ownReport = process.member().role() == Role.SEQUENCER ? view.reports().get(index) : null;
+    if (ownReport != null && ownReport.hasNetworkSender()) {
+      counters.put(NETWORK_SENDER, 1L);
     }
     return new ProcessObservation(process.member(), process.host(), state, counters);
   }

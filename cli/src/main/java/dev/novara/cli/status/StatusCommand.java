@@ -28,11 +28,6 @@ public final class StatusCommand implements Callable<Integer> {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
-  private static final int DEFAULT_TIMEOUT_MILLIS = 1_000;
-
-  /** A query takes up to four round trips, and a round trip can take the longest finality bound. */
-  private static final int RETRY_TIMEOUT_MILLIS = 8_000;
-
   @Mixin private ConfigOption configOption = new ConfigOption();
 
   @Option(names = "--json", description = "Prints one JSON object on one line.")
@@ -45,25 +40,22 @@ public final class StatusCommand implements Callable<Integer> {
       names = "--timeout-ms",
       paramLabel = "N",
       description =
-          "How long to wait for a process. Default: "
-              + DEFAULT_TIMEOUT_MILLIS
-              + ", and then "
-              + RETRY_TIMEOUT_MILLIS
-              + " if only unreachable replicas indicate an outage.")
+          "How long to wait for a process. Default: 1000, and then 8000 if only unreachable replicas indicate an outage.")
   private @Nullable Integer timeoutMillis;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    int firstTimeoutMillis = timeoutMillis == null ? DEFAULT_TIMEOUT_MILLIS : timeoutMillis;
-    Ranges.checkMinimum("--timeout-ms", firstTimeoutMillis, 1);
+    if (timeoutMillis != null) {
+      Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
+    }
     ClusterConfig config = configOption.readConfig();
     Members.leavePinnedCpus(config);
-    try (var reader = new StatusReader(config, Duration.ofMillis(firstTimeoutMillis))) {
+    try (var reader = new RepeatedStatusReader()) {
       while (true) {
-        ClusterStatus status = reader.readStatus();
-        if (timeoutMillis == null) {
-          status = confirmOutage(config, status);
-        }
+        ClusterStatus status =
+            timeoutMillis == null
+                ? reader.readStatus(config)
+                : reader.readStatus(config, Duration.ofMillis(timeoutMillis));
         printStatus(status);
         // The JVM ignores SIGPIPE, so a closed pipe shows only as an error flag.
         if (!isWatching || System.out.checkError()) {
@@ -71,22 +63,6 @@ public final class StatusCommand implements Callable<Integer> {
         }
         Thread.sleep(WATCH_INTERVAL);
       }
-    }
-  }
-
-  /** Returns what the command finds with its default timeouts. */
-  static ClusterStatus readStatus(ClusterConfig config) {
-    try (var reader = new StatusReader(config, Duration.ofMillis(DEFAULT_TIMEOUT_MILLIS))) {
-      return confirmOutage(config, reader.readStatus());
-    }
-  }
-
-  private static ClusterStatus confirmOutage(ClusterConfig config, ClusterStatus status) {
-    if (!StatusReader.isOutageUnconfirmed(status)) {
-      return status;
-    }
-    try (var reader = new StatusReader(config, Duration.ofMillis(RETRY_TIMEOUT_MILLIS))) {
-      return reader.readStatus();
     }
   }
 

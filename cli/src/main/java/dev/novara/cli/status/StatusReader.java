@@ -53,7 +53,7 @@ public final class StatusReader implements AutoCloseable {
     Credentials credentials =
         KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR);
     queries = FeedQueries.create(credentials, config.getFeedAddresses(), timeout);
-    network = new TcpNetwork(credentials, TcpSettings.REPLICATION);
+    network = new TcpNetwork(credentials, TcpSettings.MONITOR);
   }
 
   public ClusterStatus readStatus() {

@@ -25,6 +25,9 @@ final class UnservedClients {
 
   /** Returns whether these are all clients, or all that send requests. */
   boolean isOutage() {
+    if (leader.getCounter(RelayedObservations.NETWORK_SENDER) != 0) {
+      return false;
+    }
     return leader.getCounter(CounterNames.CLIENT_LANES) == 0
         ? !standbysByDirectoryId.isEmpty()
         : !hasSender(leader)

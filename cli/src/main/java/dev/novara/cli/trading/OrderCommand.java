@@ -12,7 +12,9 @@ import dev.novara.client.Side;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.ConfigOption;
 import dev.novara.cluster.command.EnumNames;
+import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.RemoteConfigs;
+import dev.novara.cluster.config.Role;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -206,10 +208,12 @@ public final class OrderCommand implements Callable<Integer> {
     }
   }
 
-  private static Path findLaneDirectory(ClusterConfig config) {
+  /** Omits the directories of removed sequencers. */
+  static Path findLaneDirectory(ClusterConfig config) {
     List<Path> directories =
-        config.sequencers().stream()
-            .map(ClusterConfig.Sequencer::laneDirectory)
+        Members.listCurrent(config).stream()
+            .filter(member -> member.role() == Role.SEQUENCER)
+            .map(member -> config.sequencers().get(member.index()).laneDirectory())
             .distinct()
             .toList();
     return directories.stream()

@@ -219,13 +219,19 @@ class StatusEvaluatorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 0, 0, UNAVAILABLE",
-    "1, 0, 4, UNAVAILABLE",
-    "1, 0, 0, DEGRADED",
-    "1, 1, 4, DEGRADED"
+    "0, 0, 0, false, UNAVAILABLE",
+    "1, 0, 4, false, UNAVAILABLE",
+    "1, 0, 0, false, DEGRADED",
+    "1, 1, 4, false, DEGRADED",
+    "0, 0, 4, true, DEGRADED",
+    "1, 0, 4, true, DEGRADED"
   })
   void namesTheClientsThatNoSequencerServes(
-      long leaderClients, long leaderSenders, long standbySenders, Health expectedHealth) {
+      long leaderClients,
+      long leaderSenders,
+      long standbySenders,
+      boolean hasNetworkSender,
+      Health expectedHealth) {
     putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
     putProcess(Role.SEQUENCER, 1, ProcessState.REMOTE, Map.of());
     var leader =
@@ -241,10 +247,23 @@ class StatusEvaluatorTest {
             leaderSenders,
             5,
             Map.of(),
-            0);
+            0,
+            hasNetworkSender);
     var standby =
         new Report(
-            SequencerState.READY, Stall.NONE, 7, 9, 9, 9, 2, 0b101, standbySenders, 5, Map.of(), 0);
+            SequencerState.READY,
+            Stall.NONE,
+            7,
+            9,
+            9,
+            9,
+            2,
+            0b101,
+            standbySenders,
+            5,
+            Map.of(),
+            0,
+            false);
 
     ClusterStatus status = evaluateStatus(new View(5, Map.of(), Map.of(0, leader, 1, standby)));
 
@@ -407,7 +426,8 @@ class StatusEvaluatorTest {
       putProcess(Role.GATEWAY, index, ProcessState.REMOTE, Map.of());
     }
     var leader =
-        new Report(SequencerState.ACTIVE, Stall.NONE, 7, 9, 9, 9, 1, 0, 0, 5, leaderMasks, 0);
+        new Report(
+            SequencerState.ACTIVE, Stall.NONE, 7, 9, 9, 9, 1, 0, 0, 5, leaderMasks, 0, false);
     var standby =
         new Report(
             SequencerState.READY,
@@ -421,7 +441,8 @@ class StatusEvaluatorTest {
             0,
             5,
             Map.of(GatewayFault.NO_LINK, standbyUnlinkedMask),
-            0);
+            0,
+            false);
     var view = new View(5, Map.of(), Map.of(0, leader, 1, standby));
     return StatusEvaluator.evaluate(
         RelayedObservations.completeAll(List.copyOf(processes.values()), view, _ -> false),
@@ -478,6 +499,18 @@ class StatusEvaluatorTest {
   private static Report createReport(
       SequencerState state, Stall stall, long clientLaneMask, int syncedCount) {
     return new Report(
-        state, stall, 7, 1_000, 1_004, 1_000, 0, clientLaneMask, 0, syncedCount, Map.of(), 0);
+        state,
+        stall,
+        7,
+        1_000,
+        1_004,
+        1_000,
+        0,
+        clientLaneMask,
+        0,
+        syncedCount,
+        Map.of(),
+        0,
+        false);
   }
 }

@@ -1,5 +1,6 @@
 package dev.novara.consensus.messages;
 
+import dev.novara.consensus.codec.Flag;
 import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.ReportEncoder;
 import dev.novara.consensus.codec.SequencerState;
@@ -31,6 +32,7 @@ public final class SequencerReport {
   private long clientLaneMask;
   private long senderLaneMask;
   private long networkLaneMask;
+  private boolean hasNetworkSender;
   private int priority;
   private int syncedCount;
   private long membersVersion;
@@ -76,6 +78,7 @@ public final class SequencerReport {
     pin = report.pin();
     membersVersion = report.membersVersion();
     maxProtocolVersion = report.maxProtocolVersion();
+    hasNetworkSender = report.networkSenderRaw() == Flag.TRUE.value();
     receivedDetachedLaneMask = report.detachedLaneMask();
     for (int index = 0; index < GatewayFault.COUNT; index++) {
       receivedGatewayMasks[index] = report.gatewayMasks(index);
@@ -104,6 +107,7 @@ public final class SequencerReport {
         .stall(stall)
         .pin(pin)
         .membersVersion(membersVersion)
+        .networkSender(hasNetworkSender ? Flag.TRUE : Flag.FALSE)
         .detachedLaneMask(getDetachedLaneMask())
         .maxProtocolVersion(maxProtocolVersion);
   }
@@ -155,6 +159,15 @@ public final class SequencerReport {
    */
   public long getGatewayMask(GatewayFault fault) {
     return gatewayMaskSource.applyAsLong(fault.getIndex());
+  }
+
+  public void setNetworkSender(boolean hasSender) {
+    hasNetworkSender = hasSender;
+  }
+
+  /** Returns whether a firm of a network lane has sent a request recently. It moves no lead. */
+  public boolean hasNetworkSender() {
+    return hasNetworkSender;
   }
 
   public void setDetachedLaneSource(LongSupplier source) {

@@ -73,7 +73,8 @@ public final class ClusterObserver implements Network.Handler {
                   report.senderLaneMask,
                   report.syncedCount,
                   report.gatewayMasks,
-                  report.detachedLaneMask));
+                  report.detachedLaneMask,
+                  report.hasNetworkSender));
       return new View(answerCount, faults, newReports);
     }
   }
@@ -91,7 +92,8 @@ public final class ClusterObserver implements Network.Handler {
       long senderLaneMask,
       int syncedCount,
       Map<GatewayFault, Long> gatewayMasks,
-      long detachedLaneMask) {
+      long detachedLaneMask,
+      boolean hasNetworkSender) {
     /** Returns whether the report shows {@code fault} for that gateway. */
     public boolean hasGatewayFault(int gatewayIndex, GatewayFault fault) {
       return gatewayIndex < Long.SIZE
@@ -195,7 +197,8 @@ public final class ClusterObserver implements Network.Handler {
                 report.getSyncedCount(),
                 Arrays.stream(GatewayFault.values())
                     .collect(Collectors.toMap(fault -> fault, report::getGatewayMask)),
-                report.getDetachedLaneMask()));
+                report.getDetachedLaneMask(),
+                report.hasNetworkSender()));
       }
     }
     return new View(answerCount, faults, copies);

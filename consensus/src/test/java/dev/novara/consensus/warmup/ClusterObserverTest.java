@@ -77,12 +77,14 @@ final class ClusterObserverTest {
   }
 
   @Test
-  void replicasRelayTheDetachedLanes() {
+  void replicasRelayTheDetachedLanesAndANetworkSender() {
     cluster.runUntil(cluster.startSequencer(0)::isServing);
     cluster.getProposer(0).getOwnReport().setDetachedLaneSource(() -> 0b101);
+    cluster.getProposer(0).getOwnReport().setNetworkSender(true);
     cluster.runTimeouts(1);
 
     assertThat(readView().findLeaderReport().detachedLaneMask()).isEqualTo(0b101);
+    assertThat(readView().findLeaderReport().hasNetworkSender()).isTrue();
   }
 
   private void replaceStorage(int index) {

@@ -115,17 +115,21 @@ public final class DetachableMapping implements AutoCloseable {
 
   /** Does the first part of {@link #repairFile}, and returns false if that fails. */
   public boolean restoreSize() {
-    FileChannel channel = file.channel();
     try {
-      long foundBytes = channel.size();
-      if (foundBytes < sizeBytes) {
-        channel.write(ByteBuffer.allocate(1), sizeBytes - 1);
-      } else if (foundBytes > sizeBytes) {
-        channel.truncate(sizeBytes);
-      }
+      restoreSize(file.channel(), sizeBytes);
       return true;
     } catch (IOException _) {
       return false;
+    }
+  }
+
+  /** Extends or truncates the file of {@code channel} to {@code sizeBytes}. */
+  public static void restoreSize(FileChannel channel, long sizeBytes) throws IOException {
+    long foundBytes = channel.size();
+    if (foundBytes < sizeBytes) {
+      channel.write(ByteBuffer.allocate(1), sizeBytes - 1);
+    } else if (foundBytes > sizeBytes) {
+      channel.truncate(sizeBytes);
     }
   }
 

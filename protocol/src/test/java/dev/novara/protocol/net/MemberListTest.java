@@ -3,6 +3,7 @@ package dev.novara.protocol.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -329,6 +330,21 @@ class MemberListTest extends MemberFixture {
           .isNotNull()
           .isNotEqualTo(validKey);
     }
+  }
+
+  /** {@code key replace} of release 0.6.0 uses the time as the key step. */
+  @Test
+  @ExpectedToFail(
+      value = "a time is below the version of every key that a round has introduced",
+      failure = "the thief's key")
+  void retiredKeyDerivesNoKeyThatTheEarlierReleaseIssuesAfterARollback() {
+    PeerKeys thief = loadCredentials(operatorHost, REPLICA).getKeyRing().getPeerKeys();
+    editList(operatorHost, () -> NOW_MICROS, editor -> editor.changeKey(REPLICA, false, List.of()));
+    long keyStep = NOW_MICROS + DAY_MICROS;
+
+    assertThat(thief.deriveIssuedKey(Principal.OPERATOR, FIRM, keyStep))
+        .as("the thief's key")
+        .isNotEqualTo(loadCredentials(operatorHost, REPLICA).getPairKey(FIRM, keyStep));
   }
 
   @Test

@@ -60,6 +60,7 @@ public final class ClientMonitor {
 
   private long clientLaneMask;
   private long senderLaneMask;
+  private boolean hasNetworkSender;
 
   /**
    * Reads the lanes through the given functions of the lane index.
@@ -109,6 +110,7 @@ public final class ClientMonitor {
   void sampleLanes(long nowNanos) {
     clientLaneMask = reachedLanes.getAsLong();
     senderLaneMask = 0;
+    hasNetworkSender = false;
     for (int lane = 0; lane < laneCount; lane++) {
       long laneBit = 1L << lane;
       // In this order, because a client's first heartbeat precedes its first request.
@@ -121,6 +123,7 @@ public final class ClientMonitor {
         noHeartbeatLaneMask |= laneBit & ~networkLaneMask;
       }
       boolean hasSent = tails.hasChanged(lane, nowNanos);
+      hasNetworkSender |= hasSent && (networkLaneMask & laneBit) != 0;
       if (hasHeartbeat || (hasSent && (noHeartbeatLaneMask & laneBit) != 0)) {
         clientLaneMask |= laneBit;
         senderLaneMask |= hasSent || isRegistrationPending.test(lane) ? laneBit : 0;
@@ -134,5 +137,10 @@ public final class ClientMonitor {
 
   long getSenderLaneMask() {
     return senderLaneMask;
+  }
+
+  /** Returns whether a firm of a network lane has sent a request recently. */
+  boolean hasNetworkSender() {
+    return hasNetworkSender;
   }
 }

@@ -209,6 +209,7 @@ public final class ReplicationAgent implements Agent {
     proposer
         .getOwnReport()
         .setLanes(clientMonitor.getClientLaneMask(), clientMonitor.getSenderLaneMask(), stall);
+    proposer.getOwnReport().setNetworkSender(clientMonitor.hasNetworkSender());
   }
 
   private void applyRequests() {

@@ -2,12 +2,15 @@ package dev.novara.sequencer.round;
 
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ProcessLock;
+import dev.novara.sequencer.lanefile.LaneFileResizer;
 import java.nio.file.Path;
+import org.agrona.concurrent.SleepingMillisIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** A running guard, with its lock, mappings and threads. */
@@ -32,6 +35,10 @@ public final class GuardProcess implements AutoCloseable {
       guard.enableForecast(new FreezeForecast(lanes.getControl(), slot));
     }
     threads.start(guard, config.idleMode().createIdleStrategy(), settings.cpu());
+    threads.start(
+        new LaneFileResizer(directory, lanes.getControl()),
+        new SleepingMillisIdleStrategy(LaneFileResizer.INTERVAL_MILLIS),
+        CpuAffinity.UNPINNED);
     counters.markReady();
   }
 

@@ -30,6 +30,18 @@ final class ClientMonitorTest {
   }
 
   @Test
+  void aRequestOfANetworkLaneIsReportedApartForFourSettleTimes() {
+    monitor.setNetworkLanes(0b010, () -> 0);
+    tails[1]++;
+    for (int sampleCount = 0; sampleCount < 4; sampleCount++) {
+      assertMasksAfter(SETTLE_NANOS, 0, 0);
+      assertThat(monitor.hasNetworkSender()).isTrue();
+    }
+    assertMasksAfter(SETTLE_NANOS, 0, 0);
+    assertThat(monitor.hasNetworkSender()).isFalse();
+  }
+
+  @Test
   void aClientIsASenderForFourSettleTimesAfterARequest() {
     tails[2]++;
     for (int sampleCount = 0; sampleCount < 4; sampleCount++) {
