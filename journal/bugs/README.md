@@ -531,6 +531,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A failed write to the former gateway closed the connection to the next](failed-write-closes-next-gateway.md)
 - [A standby without a gateway raised no alert](standby-without-gateway-raises-no-alert.md)
 - [The handover that changed the shards canceled a polling client's orders](shard-change-ends-connections.md)
+- [The exporter grew by up to 100 MB a minute](exporter-memory-grows.md)
+- [`novara order` used the lanes of a removed sequencer](order-uses-lanes-of-removed-sequencer.md)
 
 ## Keys and grants
 
@@ -649,6 +651,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Nothing reports an expired gateway certificate](status-misses-expired-certificate.md)
 - [`status` is healthy while a gateway cannot serve](status-misses-gateway-that-cannot-serve.md)
 - [`status` is healthy while the only standby cannot lead](status-misses-standby-without-quorum.md)
+- [`status` said UNAVAILABLE while network firms traded](status-unavailable-while-network-firms-trade.md)
 
 ## Tests and measurement
 
