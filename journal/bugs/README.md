@@ -196,6 +196,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A sequencer that restarts in an overload gets only old snapshots (open)](restart-in-overload-gets-old-snapshots.md)
 - [A backfilled replica had no snapshot among its old steps](backfilled-replica-lacks-snapshots.md)
 - [Release 0.6.0 called an intact snapshot of version 2 invalid](old-release-calls-snapshot-invalid.md)
+- [A running replica neither repaired nor reported a snapshot that it had found damaged](detected-snapshot-damage-stays.md)
 
 ## Feed
 
@@ -533,6 +534,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The handover that changed the shards canceled a polling client's orders](shard-change-ends-connections.md)
 - [The exporter grew by up to 100 MB a minute](exporter-memory-grows.md)
 - [`novara order` used the lanes of a removed sequencer](order-uses-lanes-of-removed-sequencer.md)
+- [A firm that bound just after its gateway's pause lost its orders](bind-after-gateway-pause-is-canceled.md)
+- [A flood of remote firms lowers the applied rate (open)](remote-flood-lowers-goodput.md)
 
 ## Keys and grants
 

@@ -104,7 +104,7 @@ final class DiskTransfer implements AutoCloseable {
     } catch (MalformedDataException exception) {
       System.getLogger(DiskTransfer.class.getName())
           .log(System.Logger.Level.WARNING, "aborted a transfer: " + exception.getMessage());
-      directory.getSnapshots().reportDamage(snapshot);
+      directory.getSnapshots().reportDamage(snapshot.getPrefix().position().blockIndex());
       // Without the last chunk, the requester discards the others.
       closeSnapshot();
       response.beginFetchResponse(requestId);

@@ -131,6 +131,11 @@ final class SnapshotTaker implements AutoCloseable {
       if (!writeAgent.isIdle()) {
         return 0;
       }
+      long damagedIndex = directory.pollDamagedSnapshotIndex();
+      if (damagedIndex > 0 && damagedIndex == getNewestPosition().blockIndex()) {
+        newestPosition.set(LogPosition.START);
+        isDueNow = true;
+      }
       if (scratchFollower != null) {
         if (follower.isAtDisconnectCancel()) {
           return continueReplay(scratchFollower);

@@ -225,6 +225,11 @@ public final class ReplicaDirectory implements AutoCloseable {
     return snapshotVerifier.verifyNextSnapshot();
   }
 
+  /** As {@link SnapshotVerifier#pollDamagedIndex}. */
+  public long pollDamagedSnapshotIndex() {
+    return snapshotVerifier.pollDamagedIndex();
+  }
+
   public RecoveryReport getRecoveryReport() {
     return recoveryReport;
   }

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.Principal;
+import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.log.LogPrefix;
 import dev.novara.replica.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplierTest extends FeedFixture {
   @Test
@@ -56,6 +59,32 @@ class ApplierTest extends FeedFixture {
           .isEqualTo(blockIndex);
       replica.disk.flipBit("%019d.snapshot".formatted(blockIndex), 8 * 100);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newestSnapshotThatAReadFindsDamagedIsWrittenAgain(boolean isPruned) {
+    ScriptedReplica replica = replicas.getFirst();
+    ReplicaDirectory directory = replica.directory;
+    log.addRestingOrders(1, 3);
+    applyLog();
+    long blockIndex = openQueries(Principal.OPERATOR).requestSnapshot(0, 0);
+    runUntil(() -> replica.feed.getApplier().getSnapshotPosition().blockIndex() == blockIndex);
+    if (isPruned) {
+      assertThat(directory.archiveSegments(blockIndex)).isPositive();
+    }
+    replica.disk.flipBit("%019d.snapshot".formatted(blockIndex), 8 * 200);
+    assertThat(directory.getSnapshots().findNewestPrefix()).isEqualTo(LogPrefix.EMPTY);
+
+    assertThat(directory.verifyNextSnapshot()).isTrue();
+
+    assertThat(directory.getDamagedBlockIndex()).isEqualTo(isPruned ? blockIndex : 0);
+    runCycles(1);
+    runUntil(() -> replica.feed.getApplier().getSnapshotPosition().blockIndex() == blockIndex);
+    assertThat(directory.getSnapshots().findNewestPrefix().position().blockIndex())
+        .isEqualTo(blockIndex);
+    assertThat(directory.verifyNextSnapshot()).isFalse();
+    assertThat(directory.getDamagedBlockIndex()).isZero();
   }
 
   @Test

@@ -53,6 +53,7 @@ public final class LogArchive {
   /** As {@link SnapshotStore#loadNewestAtOrBefore}, among the archived snapshots too. */
   public @Nullable LogPrefix loadNewestAtOrBefore(long step, SnapshotStore.ContentReader reader) {
     return SnapshotCandidates.sortNewestFirst(listAllFiles(), snapshots.getClusterId())
+        .withDamageListener(snapshots::reportDamage)
         .loadFirst(
             prefix ->
                 prefix.position().lastStep() <= step

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * Snapshot files in order of preference. A damaged or deleted one is skipped.
  *
  * @param clusterId null accepts the snapshots of any cluster
+ * @param damageListener gets the last block of each file that a read finds damaged
  */
-public record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterId) {
+public record SnapshotCandidates(
+    List<StoredFile> files, @Nullable Long clusterId, LongConsumer damageListener) {
   public static SnapshotCandidates sortNewestFirst(
       List<StoredFile> files, @Nullable Long clusterId) {
     return new SnapshotCandidates(
@@ -27,11 +30,16 @@ public record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterI
             .filter(StoredFile::isSnapshot)
             .sorted(Comparator.comparingLong(StoredFile::number).reversed())
             .toList(),
-        clusterId);
+        clusterId,
+        _ -> {});
+  }
+
+  public SnapshotCandidates withDamageListener(LongConsumer listener) {
+    return new SnapshotCandidates(files, clusterId, listener);
   }
 
   public SnapshotCandidates reverseOrder() {
-    return new SnapshotCandidates(files.reversed(), clusterId);
+    return new SnapshotCandidates(files.reversed(), clusterId, damageListener);
   }
 
   /**
@@ -103,6 +111,7 @@ public record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterI
             .log(
                 System.Logger.Level.WARNING,
                 () -> "ignoring " + file.getLocation() + ": " + exception.getMessage());
+        damageListener.accept(file.number());
       } catch (DiskFailureException exception) {
         // Another thread may have deleted the snapshot after it wrote a newer one.
         if (file.exists()) {

@@ -8,9 +8,11 @@ import dev.novara.replica.storage.log.LogPrefix;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
@@ -47,8 +49,11 @@ public final class SnapshotStore {
   private final AtomicReference<LogPrefix> newestWrittenPrefix =
       new AtomicReference<>(LogPrefix.EMPTY);
 
-  /** The last blocks of the snapshots that have failed their checksum in a transfer. */
+  /** The last blocks of the snapshots that have failed their checksum since they were written. */
   private final Set<Long> suspectBlockIndexes = ConcurrentHashMap.newKeySet();
+
+  /** Those that {@link SnapshotVerifier} has yet to read again. */
+  private final NavigableSet<Long> reportedBlockIndexes = new ConcurrentSkipListSet<>();
 
   private volatile long pinnedBlockIndex;
   private volatile LongUnaryOperator stepEstimator = _ -> 0;
@@ -106,13 +111,29 @@ public final class SnapshotStore {
         .openFirst(prefix -> prefix.position().blockIndex() >= blockIndex, this::isTrusted);
   }
 
-  /** Makes each later opening of {@code file} verify it first, and skip it if it is damaged. */
-  public void reportDamage(SnapshotFile file) {
-    suspectBlockIndexes.add(file.getPrefix().position().blockIndex());
+  /**
+   * Makes each later opening of that snapshot verify it first, and skip it if it is damaged. The
+   * {@link SnapshotVerifier} reads it again, because the read may have been at fault.
+   */
+  public void reportDamage(long blockIndex) {
+    markSuspect(blockIndex);
+    reportedBlockIndexes.add(blockIndex);
+  }
+
+  @Nullable Long pollReportedIndex() {
+    return reportedBlockIndexes.pollFirst();
+  }
+
+  void markSuspect(long blockIndex) {
+    suspectBlockIndexes.add(blockIndex);
+  }
+
+  boolean isSuspect(long blockIndex) {
+    return suspectBlockIndexes.contains(blockIndex);
   }
 
   private boolean isTrusted(LogPrefix prefix) {
-    return !suspectBlockIndexes.contains(prefix.position().blockIndex());
+    return !isSuspect(prefix.position().blockIndex());
   }
 
   /** Keeps the snapshot of {@code blockIndex} although it is redundant, until the next call. */
@@ -131,6 +152,7 @@ public final class SnapshotStore {
   }
 
   void recordWrittenPrefix(LogPrefix prefix) {
+    suspectBlockIndexes.remove(prefix.position().blockIndex());
     newestWrittenPrefix.updateAndGet(
         old -> prefix.position().blockIndex() >= old.position().blockIndex() ? prefix : old);
   }
@@ -138,12 +160,14 @@ public final class SnapshotStore {
   /** Returns the stored snapshots, newest first. */
   public SnapshotCandidates listCandidates() {
     return SnapshotCandidates.sortNewestFirst(
-        listSnapshots().stream()
-            .map(
-                index ->
-                    new StoredFile(disk, formatName(index), index, FileNames.SNAPSHOT_SUFFIX, null))
-            .toList(),
-        clusterId);
+            listSnapshots().stream()
+                .map(
+                    index ->
+                        new StoredFile(
+                            disk, formatName(index), index, FileNames.SNAPSHOT_SUFFIX, null))
+                .toList(),
+            clusterId)
+        .withDamageListener(this::reportDamage);
   }
 
   /** Deletes interrupted files, and the damaged snapshots after {@code newestIntactIndex}. */

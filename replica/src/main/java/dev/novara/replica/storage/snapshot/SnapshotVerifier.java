@@ -8,12 +8,14 @@ import dev.novara.replica.storage.disk.FileNames;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
- * Verifies the snapshots that a start has not read, and deletes the damaged ones. The oldest one of
- * a pruned log is the only source of its first steps' results, so its loss counts as damage of the
- * log. That file stays until the repair, so that each start finds the damage again.
+ * Verifies the snapshots that a start has not read or that a read has found damaged, and deletes
+ * the damaged ones. The oldest one of a pruned log is the only source of its first steps' results,
+ * so its loss counts as damage of the log. That file stays until the repair, so that each start
+ * finds the damage again.
  */
 public final class SnapshotVerifier {
   private final Disk disk;
@@ -28,6 +30,8 @@ public final class SnapshotVerifier {
 
   /** The damaged snapshot that waits for the log's repair, or 0. */
   private volatile long keptBlockIndex;
+
+  private final AtomicLong highestDamagedIndex = new AtomicLong();
 
   /** {@code newestIntactIndex} is the block of the snapshot that the start has verified, or 0. */
   public SnapshotVerifier(
@@ -46,6 +50,7 @@ public final class SnapshotVerifier {
 
   /** Reads one snapshot, and returns false if none was left. One thread at a time calls it. */
   public boolean verifyNextSnapshot() {
+    queueReportedSnapshots();
     Long blockIndex = unverifiedIndexes.peek();
     if (blockIndex == null) {
       return false;
@@ -53,14 +58,40 @@ public final class SnapshotVerifier {
     if (isDamaged(blockIndex)) {
       long baseIndex = getBaseIndex();
       if (baseIndex > 0 && blockIndex == findOldestIndex(baseIndex)) {
+        store.markSuspect(blockIndex);
         keptBlockIndex = blockIndex;
         uncoveredBlockIndex = baseIndex;
       } else {
         disk.delete(SnapshotStore.formatName(blockIndex));
       }
+      highestDamagedIndex.accumulateAndGet(blockIndex, Math::max);
     }
     unverifiedIndexes.remove();
     return true;
+  }
+
+  private void queueReportedSnapshots() {
+    if (isKeptSnapshotRewritten()) {
+      uncoveredBlockIndex = 0;
+      keptBlockIndex = 0;
+    }
+    for (Long index = store.pollReportedIndex(); index != null; index = store.pollReportedIndex()) {
+      if (index != keptBlockIndex
+          && !unverifiedIndexes.contains(index)
+          && disk.hasFile(SnapshotStore.formatName(index))) {
+        unverifiedIndexes.add(index);
+      }
+    }
+  }
+
+  private boolean isKeptSnapshotRewritten() {
+    long blockIndex = keptBlockIndex;
+    return blockIndex > 0 && !store.isSuspect(blockIndex);
+  }
+
+  /** Returns the newest snapshot that was found damaged since the last call, or 0. */
+  public long pollDamagedIndex() {
+    return highestDamagedIndex.get() == 0 ? 0 : highestDamagedIndex.getAndSet(0);
   }
 
   /** Records it if no intact snapshot reaches the log's first block. Any thread may call it. */

@@ -453,6 +453,23 @@ final class LogArchiveTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value =
+          "a prune need not leave a snapshot at the log's start, and no file records that it did",
+      failure = "damaged block")
+  void startNoticesThatTheOldestSnapshotOfAPrunedLogIsDeleted() throws Exception {
+    appendFinalDay(directory, chain);
+    disk.delete(SnapshotStore.formatName(directory.getSnapshots().listSnapshots().getLast()));
+    directory.close();
+
+    try (ReplicaDirectory restarted = BlockChain.openDirectory(disk)) {
+      restarted.verifyNextSnapshot();
+
+      assertThat(restarted.getDamagedBlockIndex()).as("damaged block").isPositive();
+    }
+  }
+
+  @Test
   void emptyFirstSegmentOfAReplacementIsNotThePredecessorOfAPeersSegment() throws Exception {
     SimulatedDisk replacement = BlockChain.createFormattedDisk(2);
     try (ReplicaDirectory target = BlockChain.openDirectory(replacement)) {
