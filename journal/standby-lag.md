@@ -34,6 +34,17 @@ also serves the [appliers](applier-lag.md).
 A standby that warms up is not counted. Its replay runs in the interpreter at first, and would hold the venue at the minimum rate
 after each restart.
 
+## A host's second standby
+
+A third sequencer on one CPU [held the open at 8M/s](bugs/open-is-slower-than-in-0-6-0.md).
+
+| Option | Why not |
+|---|---|
+| Limit only by the most advanced standby of the cluster | The loss of a host takes the leader and its local standby, and the remote one would then be unlimited. |
+| No limit for a host's second standby | In six opens without any limit, the lag stayed under 1.1M steps. But a long overload could leave it 100M behind again. |
+| Give the third sequencer three CPUs | The generators need them, and an operator's layout can have the same slow spare. |
+| **16 times the limit for it** | Kept. 3.4M steps exceed the greatest lag in twelve opens with little or no limit, which was 2.5M. |
+
 ## Faster replay
 
 The goal is that a standby and a replica apply 1.5 times as fast as the sequencer admits. The input is 13.8M recorded steps of `steady.toml`, and the variants
