@@ -30,7 +30,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Step times follow a clock that all hosts have wrong (open)](wrong-clock-of-all-hosts.md)
 - [A resumed gateway executed the orders of an abandoned Logon](abandoned-logon-executes-order-twice.md)
 - [A stale move followed a reset of the price band](stale-band-move-after-reset.md)
-- [The open is slower than in 0.6.0 (open)](open-is-slower-than-in-0-6-0.md)
+- [A standby on one CPU slowed the open](open-is-slower-than-in-0-6-0.md)
 - [One pause in a steady load made the next maintenance a lump](maintenance-in-lumps-after-a-pause.md)
 
 ## Replication and elections
