@@ -137,6 +137,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 
 ## Tests and measurement
 
+- [Promises that 0.6.0 had weakened](weakened-promises.md)
 - [The deterministic simulator](simulator.md)
 - [The independent audit](audit.md)
 - [The independent history checker on 0.5.0](history-checker.md)
