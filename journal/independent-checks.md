@@ -236,6 +236,11 @@ The simulator's check also found a planted decision that outlives its registrati
 
 `FeedCommandsTest` cannot expect a refused prune while all replicas run: a new venue has a step, and the first timed snapshot follows after 12 s. A unit test has that case.
 
+## Two failures without a record of their cause
+
+- A benchmark's [history check failed](spare-capacity.md) on requests for other lanes' firms. By reading, the check counts each such rejection for lane 0, because the log holds it with the firm 0. The benchmark never sends one.
+- `RestoreTest` timed out once at a load average of 150, and its output was not kept, so its cause stays unknown. Its only wait allows a minute for seven restarted JVMs. At such a load, the start of a cluster took 34-44 s, and that of a gateway 60 s.
+
 ## Gaps that a review of the checks found
 
 Models that had written none of these changes read them. Two gaps in the checks of a resume are [closed](bugs/audit-rejects-revocation-of-undelivered-event.md). These remain:

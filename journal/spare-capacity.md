@@ -163,5 +163,5 @@ In turns of 4 ms, every limit order of the open, which is half of its requests, 
 | Cancels of unknown orders | 11% | 23% |
 | Orders with a quantity of 0 | 20% | 15% |
 
-An earlier run also sent orders for the firms of other lanes, of which 15% were applied at 33M/s offered. Its history check failed, on steps that lane 0's client had not sent. The log holds such a rejection without its firm, so the check probably takes it for firm 0's.
+An earlier run also sent orders for the firms of other lanes, of which 15% were applied at 33M/s offered. Its history check failed, on steps that lane 0's client had not sent. The log holds such a rejection with the firm 0, and `HistoryDigests.addStep` chooses the lane by the logged firm. So the check was wrong, and not the venue.
 The generator never sends one, and the run above passed.
