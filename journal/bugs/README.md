@@ -536,6 +536,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`novara order` used the lanes of a removed sequencer](order-uses-lanes-of-removed-sequencer.md)
 - [A firm that bound just after its gateway's pause lost its orders](bind-after-gateway-pause-is-canceled.md)
 - [A flood of remote firms lowers the applied rate (open)](remote-flood-lowers-goodput.md)
+- [The warm-up of the ingress answered no request](ingress-warm-up-answers-no-request.md)
 
 ## Keys and grants
 

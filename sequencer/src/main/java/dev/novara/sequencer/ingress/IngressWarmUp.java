@@ -53,6 +53,7 @@ public final class IngressWarmUp {
       new IngressTiming(20_000_000, 1_000_000_000, 10_000_000_000L);
 
   private static final int CYCLE_COUNT = 6000;
+  private static final int FIRST_REPORT_CYCLE = 10;
   private static final int CYCLES_PER_BIND = 40;
   private static final int REQUESTS_PER_MESSAGE = 3;
   private static final int PAGE_BYTES = 4096;
@@ -72,6 +73,9 @@ public final class IngressWarmUp {
   private final IngressAgent agent;
   private final IngressEndpoint endpoint;
   private long responseCount;
+
+  /** No bind completes before the gateway's first report, so its clock skips that interval. */
+  private long gatewayOffsetNanos;
 
   /** {@code gatewayNetwork} listens on {@code address}. */
   IngressWarmUp(
@@ -102,7 +106,8 @@ public final class IngressWarmUp {
     publisher = new EventPublisher(files, 0);
     publisher.startEpoch(EPOCH, 1);
 
-    endpoint = new IngressEndpoint(gatewayNetwork, clock, TIMING);
+    endpoint =
+        new IngressEndpoint(gatewayNetwork, () -> clock.nanoTime() + gatewayOffsetNanos, TIMING);
     var shards = new IngressShards(VENUE.laneCount(), (1L << VENUE.laneCount()) - 1, 1);
     exchange =
         new IngressExchange(shards, new RecordExchange(1, GatewayRecords.MAX_SECTION_BYTES, 0));
@@ -144,6 +149,9 @@ public final class IngressWarmUp {
 
   /** Lets one firm bind or send, and runs each thread's duty cycle. */
   void runCycle(int cycle, boolean isBindDue) {
+    if (cycle == FIRST_REPORT_CYCLE) {
+      gatewayOffsetNanos = TIMING.getReportIntervalNanos();
+    }
     clients[cycle % clients.length].sendMessage(isBindDue);
     endpoint.poll(0);
     agent.doWork();

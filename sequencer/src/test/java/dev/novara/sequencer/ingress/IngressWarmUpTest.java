@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class IngressWarmUpTest {
   @Test
   void reachesTheCodeThatAnswersRequests() {
-    assertThat(IngressWarmUp.run()).isPositive();
+    assertThat(IngressWarmUp.run()).isGreaterThan(10_000);
   }
 
   @Test
