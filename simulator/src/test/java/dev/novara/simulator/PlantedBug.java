@@ -158,9 +158,9 @@ enum PlantedBug {
       "addRequest",
       replaceCall("get", code -> code.pop2().aconst_null())),
   BIND_WITH_OLD_CHALLENGE(
-      "sequencer.ingress.SessionBinder",
-      "isChallengeAnswered",
-      replaceField("challenge", code -> code.pop().lload(2))),
+      "sequencer.ingress.BindChallenges",
+      "clearChallenges",
+      replaceCall("clear", CodeBuilder::pop)),
   REQUEST_WITH_OLD_TOKEN(
       "sequencer.ingress.IngressAgent$LinkHandler", "isCurrentToken", replaceResult(1)),
   BOUND_BEFORE_FENCE_IS_FINAL("sequencer.ingress.Fence", "isFinal", replaceResult(1)),

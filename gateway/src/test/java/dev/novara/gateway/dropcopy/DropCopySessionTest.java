@@ -90,6 +90,9 @@ final class DropCopySessionTest {
     venue.enterOrder(FIRM, venue.getTimeMicros(), OrderFlags.SELL, 100, 1);
     buyQuantity(1);
     simulation.runFor(1000);
+    simulation.logOn(firm, 0, "");
+    simulation.expectReports(firm, "150=F 11= 31=1");
+    firm.disconnect();
     fillOrder(firm, "c", "1");
     logOn("141=Y 7007=1", "35=A");
     expectMessages("31=100", "31=50", "31=1", "31=1");
