@@ -33,6 +33,14 @@ A gateway that runs can still serve nobody. It now judges itself (`GatewayFault`
 | **The key of `LiveFirms`, and five masks in the report** | Chosen. Release 0.6.0 ignores both. It covers 64 gateways. |
 | All alerts from the exporter's own `status` | Rejected as the only source: it needs `operator.key`, which a venue may keep off its servers. `novara_health` covers what the other rules miss. |
 
+## Agreement with probe orders
+
+`StatusAgreementTest` runs one cluster under the audit's proxies and disk faults. Under each of 14 faults, it sends an order through a lane, the binary protocol and FIX. Those that become final must agree with
+`status` on the cluster's host and on one without its counters, and with the critical alerts, which `promtool` evaluates on real scrapes. It took 103 s on four shared CPUs, and found [one missing alert](bugs/standby-without-gateway-raises-no-alert.md).
+
+It has pauses, kills, partitions, hung and full disks, a wiped replica and a detached lane. It lacks the audit's faults of clients, which `status` does not judge, and its slow disks, clock steps, rollbacks and flipped bits.
+The commands as processes would have needed about ten JVMs for each fault, so the test calls their classes.
+
 ## Runbook trials
 
 Each procedure in `docs/operations.md` ran on one host, from the unpacked archive, with separately started processes

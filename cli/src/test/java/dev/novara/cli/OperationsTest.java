@@ -14,6 +14,7 @@ import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.ChildProcess;
 import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.FreePorts;
 import dev.novara.cluster.launch.JvmRole;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
@@ -21,6 +22,7 @@ import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.codec.SequencerState;
 import dev.novara.consensus.session.ClusterObserver;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
@@ -30,7 +32,9 @@ import dev.novara.protocol.net.TcpSettings;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,6 +148,39 @@ class OperationsTest {
                 assertThat(view.reports().values())
                     .extracting(ClusterObserver.Report::state)
                     .containsExactlyInAnyOrder(SequencerState.ACTIVE, SequencerState.READY);
+              });
+    }
+  }
+
+  @Test
+  void statusAsksAgainIfNoReplicationPortAnswersInTime() throws IOException {
+    String text = Files.readString(cluster.getConfigFile());
+    List<Integer> closedPorts = FreePorts.findPorts(Limits.REPLICA_COUNT);
+    try (var silentServer = ServerSocketChannel.open()) {
+      silentServer.bind(new InetSocketAddress("127.0.0.1", 0)).configureBlocking(false);
+      for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+        int port = index == 0 ? silentServer.socket().getLocalPort() : closedPorts.get(index);
+        text =
+            text.replace(
+                "port = " + cluster.getConfig().replicas().get(index).port() + "\n",
+                "port = " + port + "\n");
+      }
+      Path file = Files.writeString(cluster.getDirectory().resolve("silent-port.toml"), text);
+
+      // On a loaded host, a feed port can also be late.
+      await()
+          .atMost(TIMEOUT.multipliedBy(3))
+          .until(
+              () -> {
+                CommandResult.runNovara("status", "--config", file);
+                int connectionCount = 0;
+                for (var socket = silentServer.accept();
+                    socket != null;
+                    socket = silentServer.accept()) {
+                  socket.close();
+                  connectionCount++;
+                }
+                return connectionCount == 2;
               });
     }
   }

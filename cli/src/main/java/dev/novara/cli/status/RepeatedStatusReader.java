@@ -22,22 +22,27 @@ final class RepeatedStatusReader implements AutoCloseable {
   private final Map<Duration, StatusReader> readersByTimeout = new HashMap<>();
   private @Nullable Inputs inputs;
 
-  /** Asks again with a longer timeout if only unreachable replicas indicate an outage. */
+  /** Asks again with a longer timeout if late answers can explain an outage, or hide a fault. */
   ClusterStatus readStatus(ClusterConfig config) {
-    ClusterStatus status = readStatus(config, DEFAULT_TIMEOUT);
-    return StatusReader.isOutageUnconfirmed(status) ? readStatus(config, RETRY_TIMEOUT) : status;
+    StatusReader reader = getReader(config, DEFAULT_TIMEOUT);
+    ClusterStatus status = reader.readStatus();
+    return StatusReader.isOutageUnconfirmed(status) || reader.areReportsMissing()
+        ? readStatus(config, RETRY_TIMEOUT)
+        : status;
   }
 
   ClusterStatus readStatus(ClusterConfig config, Duration timeout) {
+    return getReader(config, timeout).readStatus();
+  }
+
+  private StatusReader getReader(ClusterConfig config, Duration timeout) {
     var newInputs =
         new Inputs(config, config.keyDirectory().resolve("operator.key").toFile().lastModified());
     if (!newInputs.equals(inputs)) {
       close();
       inputs = newInputs;
     }
-    return readersByTimeout
-        .computeIfAbsent(timeout, _ -> new StatusReader(config, timeout))
-        .readStatus();
+    return readersByTimeout.computeIfAbsent(timeout, _ -> new StatusReader(config, timeout));
   }
 
   @Override

@@ -40,7 +40,7 @@ public final class StatusCommand implements Callable<Integer> {
       names = "--timeout-ms",
       paramLabel = "N",
       description =
-          "How long to wait for a process. Default: 1000, and then 8000 if only unreachable replicas indicate an outage.")
+          "How long to wait for a process. Default: 1000, and then 8000 if late answers can explain an outage or hide a fault.")
   private @Nullable Integer timeoutMillis;
 
   @Override

@@ -39,6 +39,7 @@ public final class StatusReader implements AutoCloseable {
   private final Predicate<Member> isLocal;
   private final FeedQueries queries;
   private final Network network;
+  private boolean areReportsMissing;
 
   /** Needs the operator's key. {@code timeout} is how long to wait for each process. */
   public StatusReader(ClusterConfig config, Duration timeout) {
@@ -71,6 +72,7 @@ public final class StatusReader implements AutoCloseable {
                 answeringIndexes,
                 timeout)
             .withoutClients(config.getNetworkLaneMask());
+    areReportsMissing = view.answerCount() == 0 && !answeringIndexes.isEmpty();
     long finalStep =
         StatusEvaluator.getFinalStep(
             Members.listByRole(config, Role.REPLICA).stream()
@@ -102,6 +104,14 @@ public final class StatusReader implements AutoCloseable {
         RelayedObservations.completeAll(
             processes, view, member -> Files.exists(config.getCountersPath(member.getName()))),
         results);
+  }
+
+  /**
+   * Returns whether the last read got no answer from a replication port, although a feed port
+   * answered. It then lacks the faults that the replicas relay.
+   */
+  boolean areReportsMissing() {
+    return areReportsMissing;
   }
 
   /** A gateway reports its state on its link to the active sequencer. */

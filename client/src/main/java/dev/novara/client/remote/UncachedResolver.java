@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Resolves a host name with the JVM's resolver, past the JVM's cache, whose lifetime only the
@@ -19,11 +19,24 @@ import java.util.concurrent.atomic.AtomicInteger;
  * (RFC 4343), so each lookup uses the next spelling. Any thread may call it.
  */
 final class UncachedResolver {
+  /** The JDK's default. */
+  private static final long CACHE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A longer name has more spellings than a client can use within that time. */
+  private static final int MAX_PACED_LETTER_COUNT = 12;
+
   private final String host;
-  private final AtomicInteger lookupCount = new AtomicInteger();
+
+  /** How long each spelling is used, so that its cached answer has expired at its next turn. */
+  private final long spellingNanos;
+
+  private int spellingIndex = -1;
+  private long spellingEndNanos;
 
   UncachedResolver(String host) {
     this.host = host;
+    long letterCount = host.chars().filter(UncachedResolver::isAsciiLetter).count();
+    spellingNanos = letterCount > MAX_PACED_LETTER_COUNT ? 0 : CACHE_NANOS >> letterCount;
   }
 
   InetAddress resolveHost() throws IOException {
@@ -33,7 +46,7 @@ final class UncachedResolver {
     }
     try {
       // The zone of an IPv6 literal is case-sensitive.
-      return InetAddress.getByName(host.contains(":") ? host : createNextSpelling());
+      return InetAddress.getByName(host.contains(":") ? host : selectSpelling(System.nanoTime()));
     } catch (UnknownHostException _) {
       return resolveExactSpelling();
     }
@@ -66,16 +79,24 @@ final class UncachedResolver {
     }
   }
 
-  /** Each bit of the count of earlier lookups toggles the case of one ASCII letter. */
-  private String createNextSpelling() {
+  /** Each bit of the spelling's index toggles the case of one ASCII letter. */
+  synchronized String selectSpelling(long nowNanos) {
+    if (spellingIndex < 0 || nowNanos - spellingEndNanos >= 0) {
+      spellingIndex = (spellingIndex + 1) & Integer.MAX_VALUE;
+      spellingEndNanos = nowNanos + spellingNanos;
+    }
     char[] characters = host.toCharArray();
-    int bits = lookupCount.getAndIncrement();
+    int bits = spellingIndex;
     for (int index = 0; index < characters.length; index++) {
-      if (characters[index] < 128 && Character.isLetter(characters[index])) {
+      if (isAsciiLetter(characters[index])) {
         characters[index] ^= (char) ((bits & 1) * ('a' - 'A'));
         bits >>>= 1;
       }
     }
     return new String(characters);
+  }
+
+  private static boolean isAsciiLetter(int character) {
+    return character < 128 && Character.isLetter(character);
   }
 }
