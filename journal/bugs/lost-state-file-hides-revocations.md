@@ -25,8 +25,8 @@
 - **Symptom:** A program ran on one host, resumed on a second, and had a result revoked there. Back on the first host, it resumed from the same step, and the default did not throw.
 - **Cause:** A state whose position was not before the resume step counted as that of the program's last client.
 - **Failed attempt:** A replayed probe of another client marked the steps after it as untracked. That missed a run that was remote or did not resume, a feed without the lane's key, and a resume that was interrupted before the probe.
-- **Fix:** Every resume stores its step as untracked, and the search for probes is gone. One epoch is exempt: that of the state's last response, if the lane is as that state left it and the next final epoch follows it directly. Only that lane can have had its open results.
-- **Cost:** The default also throws for a program that never left its host, if another host led since its resume step. Such a program needed the override for a reboot anyway.
+- **Fix:** Every resume stores its step as untracked, and the search for probes is gone. An epoch is exempt if the lane is as the state left it, one of its rings has that epoch, and the next final epoch follows it directly. Only that lane can have had its open results. At first only the epoch of the last response was exempt, so a tester's client threw after two handovers.
+- **Cost:** The default also throws for a program that never left its host, if another host led since its resume step, or an epoch's number was skipped. Such a program needed the override for a reboot anyway.
 - **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAResumeOnAnotherHost`, `defaultListenerCannotMissRevokedStepsOfAnotherHostAfterAnInterruptedResume` and `defaultListenerCannotMissRevokedStepsOfAClientThatDidNotResume`.
 
 ## An old state file hid them without a resume step
@@ -34,5 +34,5 @@
 - **Symptom:** After a power loss, a state file on a disk lacked the last results. A client without a resume step ignored their revocation.
 - **Cause:** Only a resume stored an untracked step, because an old file looks like a complete one that was copied after a kill.
 - **Fix:** A file of another boot that no `close` has marked stores its position as untracked, with or without a feed. The mark ends once the client has reported every ended epoch of the running venue.
-- **Cost:** The default also throws for a complete file that was copied after a kill. Files of format versions 1 and 2 have no mark of a close, and count as complete.
+- **Cost:** The default also throws for a complete file that was copied after a kill, or whose program a signal ended before an orderly reboot, as a tester showed. A shutdown hook cannot mark the file, because the program's thread can still send and commit. Files of format versions 1 and 2 have no mark of a close, and count as complete.
 - **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAnOldStateFileWithoutAResumeStep`, which was expected to fail before.

@@ -110,7 +110,7 @@ public final class LaneClient implements OrderClient {
             settings.ringCapacity(),
             options.openCapacity);
     finality = new FinalityView(memory.eventFiles(), state);
-    revokedSteps = new RevokedStepsReporter(state, finality);
+    revokedSteps = new RevokedStepsReporter(state, finality, memory.eventFiles(), lane);
     receiver =
         new EventReceiver(
             state,

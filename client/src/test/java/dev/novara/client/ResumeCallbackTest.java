@@ -336,6 +336,22 @@ final class ResumeCallbackTest extends ClientStartFixture {
   }
 
   @Test
+  void defaultListenerAcceptsEpochsThatItsUnchangedLaneHasServed() {
+    restOrder();
+    client.close();
+    venue.failOver(0, 1, 1);
+    venue.failOver(0, 0, 1);
+    venue.failOver(0, 1, 1);
+
+    client =
+        venue.openClient(
+            0, 0, state, _ -> {}, createOptions().setFeed(createFeed()).setResumeStep(1));
+    settle();
+
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+  }
+
+  @Test
   void defaultListenerAcceptsFailoversToAnotherHostWithoutAResume() {
     restOrder();
     client.close();

@@ -4,6 +4,7 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.RevokedSteps;
 import dev.novara.client.recovery.ClientState;
 import dev.novara.client.recovery.OpenQueue;
+import dev.novara.protocol.lane.EventFiles;
 
 /**
  * Reports the revoked steps of each ended epoch. They follow from the final epoch history alone, so
@@ -12,6 +13,7 @@ import dev.novara.client.recovery.OpenQueue;
 public final class RevokedStepsReporter implements RevokedSteps {
   private final ClientState state;
   private final FinalityView finality;
+  private final RingEventSource rings;
 
   /** The index in the epoch history of the first epoch whose start is unreported. */
   private int nextIndex;
@@ -20,7 +22,9 @@ public final class RevokedStepsReporter implements RevokedSteps {
   private int nextEpoch;
   private long firstStep;
 
-  public RevokedStepsReporter(ClientState state, FinalityView finality) {
+  public RevokedStepsReporter(
+      ClientState state, FinalityView finality, EventFiles files, int lane) {
+    rings = new RingEventSource(files, lane);
     this.state = state;
     this.finality = finality;
   }
@@ -72,6 +76,16 @@ public final class RevokedStepsReporter implements RevokedSteps {
 
   @Override
   public boolean mayIncludeUnreportedOutcomes() {
-    return state.mayLackRevokedEntries(epoch, firstStep, nextEpoch);
+    return epoch != 0 && state.isUntrackedStep(firstStep) && !isTrackedEpoch();
+  }
+
+  /**
+   * Only the lane directory that serves an epoch gets its open results and events. Nothing shows
+   * which one served an epoch whose start never became final.
+   */
+  private boolean isTrackedEpoch() {
+    return state.isLaneTracked()
+        && nextEpoch == epoch + 1
+        && rings.attach(epoch, Long.MAX_VALUE, 0);
   }
 }

@@ -34,7 +34,7 @@ public final class LaneAttachment {
     } else {
       channel = newChannel;
       isResuming = false;
-      state.clearTrackedEpoch();
+      state.markLaneUntracked();
     }
     needsRecovery = !isResuming && state.getCommitCount() > 0 && unreceivedCount != 0;
     if (isResuming) {

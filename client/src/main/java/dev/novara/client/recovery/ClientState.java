@@ -135,8 +135,8 @@ public final class ClientState implements SavedRequests {
   /** Whether the state is of another boot, in which its last client was not closed. */
   private boolean isPossiblyOld;
 
-  /** The epoch whose results and events are all in this state despite a resume, or 0. */
-  private int trackedEpoch;
+  /** Whether the state has, despite a resume, all results and events that its lane has had. */
+  private boolean isLaneTracked;
 
   /** Loads the state at {@code address}, or initializes it if the memory is zeroed. */
   public ClientState(
@@ -321,14 +321,12 @@ public final class ClientState implements SavedRequests {
     }
     bindCluster(point.clusterId);
     // A state with a position before the point is not that of the program's last client.
-    boolean isComplete =
+    isLaneTracked =
         generation == laneGeneration
             && eventStep >= point.getStep()
             && getUntrackedStep() == 0
             && areResultsIntact()
             && areEventsIntact();
-    // Only the lane that has answered in an epoch gets its open results and events.
-    trackedEpoch = isComplete ? answeredEpoch : 0;
     storeUntrackedStep(point.getStep());
     raiseDeferredFloor();
     if (!hasInheritedEntries()) {
@@ -373,18 +371,19 @@ public final class ClientState implements SavedRequests {
     resumeCheck.completeResume();
   }
 
-  /**
-   * Returns whether an earlier client can have had results or events that this state lacks, among
-   * the steps that the start of {@code nextEpoch} at {@code firstStep} has revoked.
-   */
-  public boolean mayLackRevokedEntries(int epoch, long firstStep, int nextEpoch) {
-    boolean isTracked = epoch == trackedEpoch && nextEpoch == epoch + 1;
-    return epoch != 0 && !isTracked && getUntrackedStep() != 0 && firstStep >= getUntrackedStep();
+  /** Returns whether this state can lack an earlier client's entries from {@code step} on. */
+  public boolean isUntrackedStep(long step) {
+    return getUntrackedStep() != 0 && step >= getUntrackedStep();
+  }
+
+  /** Returns whether the state lacks nothing of the epochs that its lane directory has served. */
+  public boolean isLaneTracked() {
+    return isLaneTracked;
   }
 
   /** Records that the lane is not as this state's last client left it. */
-  public void clearTrackedEpoch() {
-    trackedEpoch = 0;
+  public void markLaneUntracked() {
+    isLaneTracked = false;
   }
 
   /** Records that every epoch in which an earlier client had open entries has been reported. */
