@@ -656,6 +656,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`status` is healthy while a gateway cannot serve](status-misses-gateway-that-cannot-serve.md)
 - [`status` is healthy while the only standby cannot lead](status-misses-standby-without-quorum.md)
 - [`status` said UNAVAILABLE while network firms traded](status-unavailable-while-network-firms-trade.md)
+- [`status` dropped the relayed faults if the replication ports answered late](status-drops-late-reports.md)
 
 ## Tests and measurement
 

@@ -32,6 +32,7 @@ import dev.novara.protocol.net.TcpSettings;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.channels.ServerSocketChannel;
@@ -157,7 +158,9 @@ class OperationsTest {
     String text = Files.readString(cluster.getConfigFile());
     List<Integer> closedPorts = FreePorts.findPorts(Limits.REPLICA_COUNT);
     try (var silentServer = ServerSocketChannel.open()) {
-      silentServer.bind(new InetSocketAddress("127.0.0.1", 0)).configureBlocking(false);
+      silentServer
+          .bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
+          .configureBlocking(false);
       for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
         int port = index == 0 ? silentServer.socket().getLocalPort() : closedPorts.get(index);
         text =
