@@ -3,6 +3,7 @@ package dev.novara.gateway.owner;
 import dev.novara.gateway.cache.FirmCache;
 import dev.novara.gateway.log.FinalLog;
 import dev.novara.gateway.orders.FinalStep;
+import dev.novara.gateway.orders.OpenOrderIndex;
 import dev.novara.gateway.orders.OrderReconstruction;
 import dev.novara.gateway.orders.OrderTable;
 import dev.novara.gateway.store.Store;
@@ -10,6 +11,7 @@ import dev.novara.gateway.store.Store.Counter;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
@@ -21,6 +23,9 @@ final class ForeignOrderQuery {
 
   private record Answer(long step, long firstOrderStep, List<OpenOrders> pages) {}
 
+  /** The rest of an answer. If its owner ends before that is stored, the next one asks again. */
+  private record Update(long step, boolean hasEarlierOrders, Queue<Runnable> changes) {}
+
   private final int firm;
   private final FirmCache cache;
   private final OrderTable orders;
@@ -31,6 +36,7 @@ final class ForeignOrderQuery {
   private final Counter completeStep;
 
   private @Nullable CompletableFuture<Answer> query;
+  private @Nullable Update update;
   private long retryNanos;
 
   ForeignOrderQuery(
@@ -50,12 +56,24 @@ final class ForeignOrderQuery {
     return completeStep.getValue() < cache.getForeignOrderStep() && cache.getCommitCount() > 0;
   }
 
+  /** Returns whether it has stored some pages of the orders, but not all. */
+  boolean isStoring() {
+    return update != null;
+  }
+
   /**
-   * Stores the orders if they are known. The firm's steps must be reported through {@link
-   * FirmCache#getForeignOrderStep}, and no further.
+   * Stores one page of the orders if they are known, and returns whether that was the last. The
+   * firm's steps must be reported through {@link FirmCache#getForeignOrderStep}, and no further.
    */
   boolean tryComplete(long cachedStep) {
     long step = cache.getForeignOrderStep();
+    if (update == null || update.step != step) {
+      update = pollAnswer(step, cachedStep);
+    }
+    return update != null && storePage(update);
+  }
+
+  private @Nullable Update pollAnswer(long step, long cachedStep) {
     if (query == null && clock.nanoTime() - retryNanos >= 0) {
       query =
           log.findFirstOrderStep(firm, step)
@@ -65,23 +83,22 @@ final class ForeignOrderQuery {
       var unused = query.whenComplete((_, _) -> log.wakeUp());
     }
     if (query == null || !query.isDone()) {
-      return false;
+      return null;
     }
     if (query.isCompletedExceptionally() || query.resultNow().step != step) {
       query = null;
       retryNanos = clock.nanoTime() + RETRY_INTERVAL_NANOS;
-      return false;
+      return null;
     }
     Answer answer = query.resultNow();
     if (cachedStep < answer.pages.getLast().step()) {
-      return false;
+      return null;
     }
     query = null;
-    storeOrders(answer);
-    return true;
+    return createUpdate(answer);
   }
 
-  private void storeOrders(Answer answer) {
+  private Update createUpdate(Answer answer) {
     var reconstruction = new OrderReconstruction(answer.step, answer.pages);
     for (long index = cache.getFirstStepIndex(); index < cache.getEndStepIndex(); index++) {
       FinalStep step = cache.getStep(index);
@@ -89,12 +106,27 @@ final class ForeignOrderQuery {
         reconstruction.addStep(step);
       }
     }
-    orders.replaceForeignOrders(reconstruction.getOrders());
-    if (completeStep.getValue() < 0 && answer.firstOrderStep <= answer.step) {
+    return new Update(
+        answer.step,
+        answer.firstOrderStep <= answer.step,
+        orders.listForeignOrderChanges(reconstruction.getOrders()));
+  }
+
+  /** One commit of all orders would block the thread's other firms, here and in every gateway. */
+  private boolean storePage(Update current) {
+    for (int count = 0; !current.changes.isEmpty(); count++) {
+      if (count == OpenOrderIndex.PAGE_ORDER_COUNT) {
+        return false;
+      }
+      current.changes.remove().run();
+    }
+    if (completeStep.getValue() < 0 && current.hasEarlierOrders) {
       // Those orders can be of FIX sessions whose state is lost.
       orders.markForgottenIds();
     }
-    completeStep.setValue(answer.step);
+    completeStep.setValue(current.step);
+    update = null;
+    return true;
   }
 
   private CompletableFuture<List<OpenOrders>> queryPages(

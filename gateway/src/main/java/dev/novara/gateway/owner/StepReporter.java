@@ -87,7 +87,8 @@ final class StepReporter {
         tasks.remove().action.run();
       } else if (foreignOrders.isPending() && isReportedThrough(cache.getForeignOrderStep())) {
         if (!foreignOrders.tryComplete(completeStep.getAsLong())) {
-          break;
+          // A page takes the whole share of a commit.
+          return foreignOrders.isStoring() ? maxCount : count;
         }
       } else {
         FinalStep step = findNextStep();

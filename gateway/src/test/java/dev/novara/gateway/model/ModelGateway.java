@@ -50,6 +50,9 @@ public final class ModelGateway implements FirmLink {
 
   public boolean areQueriesFailing;
 
+  /** Small pages cover the paging. */
+  public int orderPageSize = 2;
+
   /** How many steps, and how many messages in each direction of the link, a cycle moves. */
   public int batchSize = Integer.MAX_VALUE;
 
@@ -195,13 +198,12 @@ public final class ModelGateway implements FirmLink {
               .filter(order -> order.firm == firm && order.id > afterOrderId)
               .map(order -> new OpenOrders.Order(order.id, order.side, order.price, order.quantity))
               .toList();
-      // Small pages cover the paging.
       return createAnswer(
           new OpenOrders(
               venue.finalStep,
               0,
-              orders.size() > 2,
-              orders.subList(0, Math.min(2, orders.size()))));
+              orders.size() > orderPageSize,
+              orders.subList(0, Math.min(orderPageSize, orders.size()))));
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.gateway.link.FirmBinding;
 import dev.novara.gateway.model.ModelBook.Request;
+import dev.novara.gateway.store.CommitCodec;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
@@ -173,6 +174,27 @@ public final class ModelVenue {
     addStep(
         new Request(
             header, baseId + steps.size() + 1, 0, StepBatch.packPriceQuantity(price, quantity)));
+  }
+
+  /** Returns the count of changes in each complete commit of {@code firm}. */
+  public List<Integer> listCommitSizes(int firm) {
+    var codec = new CommitCodec();
+    List<Integer> sizes = new ArrayList<>();
+    List<byte[]> records = new ArrayList<>();
+    steps.stream()
+        .flatMap(step -> step.gatewayRecords.stream())
+        .filter(record -> record.firm == firm && CommitCodec.isCommitRecord(record.bytes))
+        .forEach(
+            record -> {
+              if (CommitCodec.isFirstRecord(record.bytes)) {
+                records.clear();
+              }
+              records.add(record.bytes);
+              if (CommitCodec.isLastRecord(record.bytes)) {
+                sizes.add(codec.decodeCommit(records).changes().size());
+              }
+            });
+    return sizes;
   }
 
   /** Logs {@code bytes} as a gateway record of {@code firm}. */

@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.gateway.model.FixSimulation;
 import dev.novara.gateway.model.MemoryTable;
+import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
 import dev.novara.gateway.orders.OpenOrderIndex;
+import dev.novara.protocol.OrderFlags;
+import java.util.Arrays;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LargeFirmTest {
   private static final int ORDER_COUNT = 5 * OpenOrderIndex.PAGE_ORDER_COUNT / 2;
@@ -39,6 +45,42 @@ final class LargeFirmTest {
     assertThat(totalCount).isEqualTo(ORDER_COUNT);
     simulation.exchange(firm, "35=F 11=a 41=0 54=2", "150=4");
     simulation.exchange(firm, "35=F 11=b 41=" + (ORDER_COUNT - 1) + " 54=2", "150=4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogonStoresAnotherProgramsOrdersInPages(boolean isGatewayLost) {
+    ModelVenue venue = simulation.venue;
+    int orderCount = 7 * OpenOrderIndex.PAGE_ORDER_COUNT;
+    for (int index = 0; index < orderCount; index++) {
+      venue.enterOrder(firm.number, 0, OrderFlags.SELL, 100, 10);
+    }
+    simulation.runFor(100);
+    Arrays.stream(simulation.gateways).forEach(gateway -> gateway.orderPageSize = orderCount);
+
+    firm.connect(simulation.gateways[1], "");
+    simulation.runUntil(() -> countChanges() >= OpenOrderIndex.PAGE_ORDER_COUNT);
+    // No page may accumulate while the owner can start no further commit.
+    venue.isFinalityStalled = true;
+    simulation.runFor(20);
+    venue.isFinalityStalled = false;
+    if (isGatewayLost) {
+      simulation.restartGateway(1);
+      assertThat(countChanges()).isLessThan(orderCount);
+      simulation.logOn(firm, 0, "");
+    }
+    simulation.runUntil(firm::isLoggedOn);
+
+    assertThat(venue.listCommitSizes(firm.number))
+        .allMatch(size -> size < OpenOrderIndex.PAGE_ORDER_COUNT + 100);
+    venue.enterOrder(2, 0, OrderFlags.BUY, 100, 10 * orderCount);
+    simulation.runUntil(() -> firm.reports.size() == orderCount);
+    String[] fills = Collections.nCopies(orderCount, "150=F 11= 38=10 39=2").toArray(String[]::new);
+    simulation.expectReports(firm, fills);
+  }
+
+  private int countChanges() {
+    return simulation.venue.listCommitSizes(firm.number).stream().mapToInt(size -> size).sum();
   }
 
   private int takeReadCount() {
