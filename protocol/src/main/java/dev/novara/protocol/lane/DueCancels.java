@@ -29,9 +29,12 @@ public final class DueCancels {
     return (memory.getLongAcquire(getWordAddress(firm)) >>> firm & 1) != 0;
   }
 
-  /** Returns the first firm from {@code firstFirm} on whose cancel is due, or -1. */
-  public int findNextFirm(int firstFirm) {
-    for (int firm = firstFirm; firm < Limits.MAX_FIRMS; firm = (firm | (Long.SIZE - 1)) + 1) {
+  /**
+   * Returns the first firm from {@code firstFirm} on whose cancel is due, or -1. It reads no word
+   * whose firms are all at or above {@code endFirm}.
+   */
+  public int findNextFirm(int firstFirm, int endFirm) {
+    for (int firm = firstFirm; firm < endFirm; firm = (firm | (Long.SIZE - 1)) + 1) {
       long word = memory.getLongAcquire(getWordAddress(firm)) >>> firm;
       if (word != 0) {
         return firm + Long.numberOfTrailingZeros(word);

@@ -506,7 +506,7 @@ final class DisconnectMonitor {
 
   /** Takes over the cancels that a predecessor has decided, and removes those that are final. */
   private void followDueCancels(int epoch, long finalStep) {
-    for (int firm = -1; (firm = dueCancels.findNextFirm(firm + 1)) >= 0; ) {
+    for (int firm = -1; (firm = dueCancels.findNextFirm(firm + 1, getEndFirm())) >= 0; ) {
       long decisionStep = dueCancels.getFinalStep(firm % lanes.length);
       long registrationStep = controls.getRegistrationStep(firm);
       if (registrationStep > decisionStep) {
