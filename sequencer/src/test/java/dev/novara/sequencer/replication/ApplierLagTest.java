@@ -118,6 +118,34 @@ final class ApplierLagTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "admission is not paced while the only gateway restarts",
+      failure = "wait of a bind")
+  void aBindAfterTheRestartOfTheOnlyGatewayWaitsForNoBacklog() {
+    restartGatewayDuringTheOpen();
+
+    assertThat(1000 * (lastStep - first.appliedStep) / first.stepsPerSecond)
+        .as("wait of a bind, in milliseconds")
+        .isLessThan(200);
+  }
+
+  @Test
+  void theBacklogOfAGatewaysRestartEndsDuringTheOpen() {
+    restartGatewayDuringTheOpen();
+
+    assertThat(runMillis(15_000, OPEN_RATE)).isGreaterThan(first.stepsPerSecond / 2);
+    assertThat(lastStep - first.appliedStep).isLessThan(first.stepsPerSecond / 20);
+  }
+
+  private void restartGatewayDuringTheOpen() {
+    first.hasGateway = true;
+    runMillis(1000, OPEN_RATE);
+    first.hasGateway = false;
+    runMillis(3000, OPEN_RATE);
+    first.hasGateway = true;
+  }
+
+  @Test
   void twoSlowReplicasWithoutAGatewayCostNothing() {
     first.hasGateway = true;
     appliers.get(1).stepsPerSecond = 100_000;
