@@ -13,6 +13,7 @@
 | Keep the former end only in memory | Rejected by reasoning: a second start finds a log without damage. |
 | A second record behind the metadata's | Chosen. Release 0.6.0 ignores it, and erases it with its next update, so it never becomes stale. |
 
+- **Three damaged replicas:** An independent model tester showed that a new sequencer then selected no incarnation. One with a former end and the first epoch now counts for the selection (`RollbackTest.threeDamagedReplicas*`).
 - **Limits:** The end is unknown if the damage includes it, or if the host record shows a rollback. If both replicas were ahead of all others, the disks equal those after the loss of all three copies of a final block, and the cluster waits.
 - **Model:** `FORMER_ENDS` passes with three epochs of one block and three disk faults. With two epochs of two blocks, the search was stopped after 89M states without an error.
 - **Reproduction:** Five real replicas elected after such damage and the loss of their host records, also when the damaged two started twice. `inspect` of release 0.6.0 read such a directory.

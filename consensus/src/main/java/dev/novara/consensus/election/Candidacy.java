@@ -27,6 +27,7 @@ public final class Candidacy {
   private int lastOwnEpoch;
   private int replaceableEpoch;
 
+  private boolean isBlockLost;
   private boolean hasQuorum;
   private long quorumNanos;
   private long earliestNanos;
@@ -156,9 +157,14 @@ public final class Candidacy {
     return Math.floorMod(index - lastIndex - 1, reports.getSequencerCount());
   }
 
-  /** Returns whether the pre-votes of the due election suffice only with an accepted data loss. */
-  public boolean isForced() {
-    return !preVotes.isSafe();
+  /** Returns whether the due election can succeed only with an accepted data loss. */
+  public boolean isForced(boolean acceptsDataLoss) {
+    return !preVotes.isSafe() || (acceptsDataLoss && isBlockLost && preVotes.getAbsentCount() == 0);
+  }
+
+  /** Records that each replica with some block of an adopted log has failed to read it. */
+  public void onBlockLost() {
+    isBlockLost = true;
   }
 
   /** Returns an epoch above {@code minPromise} for the next election. It is never used again. */
@@ -194,6 +200,7 @@ public final class Candidacy {
 
   /** Ends the back-off, because this or another sequencer serves. */
   public void onEpochStartFinal() {
+    isBlockLost = false;
     backOffNanos = 0;
     timeoutFactor = 1;
   }

@@ -320,8 +320,16 @@ public final class IncarnationSelector {
     // A replica without the first epoch is not synced, so an election with it needs four.
     boolean needsFour =
         incarnation.firstEntry != null && countHolders(incarnation) < Limits.QUORUM_SIZE;
-    return countDisks(disk -> hasTrustedVotes(disk, incarnation))
+    return countDisks(
+            disk -> hasTrustedVotes(disk, incarnation) || isDamagedHolder(disk, incarnation))
         >= Limits.QUORUM_SIZE + (needsFour ? 1 : 0);
+  }
+
+  /** {@link ElectionQuorum} decides whether such a replica counts in an election. */
+  private static boolean isDamagedHolder(Disk disk, Incarnation incarnation) {
+    return incarnation.firstEntry != null
+        && disk.incarnation.equals(incarnation)
+        && disk.session.hasFormerEnd();
   }
 
   private Membership classifyDisk(Disk disk, Incarnation incarnation) {

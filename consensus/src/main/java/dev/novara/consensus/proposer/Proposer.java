@@ -325,7 +325,7 @@ public final class Proposer implements QuorumBarrier {
       session.sendHistory(tail.getHistory(), writer);
     }
     boolean isDue = candidacy.isElectionDue(cycleNanos, forcedSelector != null) && !isRetired;
-    boolean isForced = isDue && candidacy.isForced();
+    boolean isForced = isDue && candidacy.isForced(forcedSelector != null);
     isDue = isDue && (isForced || !takeoverDelay.pollDelay(candidacy.getReplaceableEpoch()));
     forcedLog = null;
     if (forcedSelector != null && isForced) {
@@ -425,7 +425,12 @@ public final class Proposer implements QuorumBarrier {
     if (tail.getLastBlockIndex() < target.lastBlockIndex()) {
       follower.doWork(cycleNanos);
       if (follower.isStalled(cycleNanos)) {
-
+        if (follower.isNextBlockLost()) {
+          candidacy.onBlockLost();
+          eventLog.log(
+              "no replica can read the block after step %d. Only if it is lost for good, --accept-data-loss gives up the later steps",
+              tail.getLastStep());
+        }
         abandonEpoch(
             "no replica supplies block " + (tail.getLastBlockIndex() + 1) + " of the adopted log");
       }

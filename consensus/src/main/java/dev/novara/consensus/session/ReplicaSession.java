@@ -323,6 +323,11 @@ public final class ReplicaSession {
     return isMember() ? formerEnd : LogEnd.UNKNOWN;
   }
 
+  /** Returns whether the replica is empty only because of damage, and so has kept its promise. */
+  public boolean hasFormerEnd() {
+    return !formerEnd.equals(LogEnd.UNKNOWN);
+  }
+
   /** Returns the highest final block that the replica cannot read, or 0. */
   public long getDamagedBlockIndex() {
     return Math.max(0, damagedBlockIndex);

@@ -202,7 +202,8 @@ public final class Voter {
     } else if (!isFenced(epoch)) {
       if (Incarnations.isInitialPromise(promisedEpoch)
           || !isOfPromisedGeneration(epoch)
-          || RestoreIds.areOfDifferentRestores(restoreId, offeredRestoreId)) {
+          || (RestoreIds.areOfDifferentRestores(restoreId, offeredRestoreId)
+              && !hasFirstEpoch(epoch, history))) {
         becomeEmpty(epoch);
       }
       if (sequencer != null && sequencer != connection && epoch == promisedEpoch) {
@@ -212,6 +213,13 @@ public final class Voter {
       bind(connection, epoch, offeredRestoreId, Phase.JOINING, nowNanos);
       sequencerHistory = history;
     }
+  }
+
+  /** That epoch names the incarnation, whatever ids a sequencer of release 0.6.0 has left. */
+  private boolean hasFirstEpoch(int epoch, EpochHistory history) {
+    int generation = Incarnations.getGeneration(epoch);
+    EpochHistory.Entry firstEntry = tail.getHistory().findFirstEntry(generation);
+    return firstEntry != null && firstEntry.equals(history.findFirstEntry(generation));
   }
 
   private boolean isOfPromisedGeneration(int epoch) {

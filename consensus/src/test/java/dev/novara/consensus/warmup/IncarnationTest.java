@@ -489,6 +489,29 @@ class IncarnationTest {
                     && message.contains("replica1: it has disputed steps"));
   }
 
+  /** A sequencer of release 0.6.0 leaves each replica's id as it was. */
+  @Test
+  void anotherRestoreIdEmptiesNoReplicaThatHasTheFirstEpoch() {
+    restoreBackup();
+    cluster.hostRecords.clear();
+    startServing();
+    addFinalSteps(1);
+    cluster.killSequencer(0);
+    for (int index = 1; index < Limits.REPLICA_COUNT; index++) {
+      MemoryStorage storage = cluster.killReplica(index);
+      storage.beginPromise(
+          storage.getStoredPromise(), RestoreIds.createEntry(index, random.nextLong()));
+      storage.flush();
+      cluster.startReplica(index, storage);
+    }
+    cluster.messages.clear();
+
+    startServing();
+
+    assertThat(cluster.messages).noneMatch(message -> message.startsWith("empty until"));
+    assertThat(cluster.getFinalStep(0)).isEqualTo(3);
+  }
+
   @Test
   void staleStatusOfARebuiltDiskEndsNoStandby() {
     List<MemoryStorage> oldDisks = IntStream.range(0, 5).mapToObj(this::copyDisk).toList();

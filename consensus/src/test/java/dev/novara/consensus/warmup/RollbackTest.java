@@ -1,11 +1,14 @@
 package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.ExpectedToFail;
+import dev.novara.protocol.net.Network.Connection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +147,52 @@ class RollbackTest {
     cluster.runUntil(cluster.startSequencer(0)::isServing);
 
     assertThat(cluster.getFinalStep(0)).isEqualTo(5);
+  }
+
+  @Test
+  void threeDamagedReplicasElectAfterAPowerLossIfAnotherLogIsAsHigh() {
+    restartAllWithDamage(0, 1, 3);
+
+    cluster.runUntil(cluster.startSequencer(0)::isServing);
+
+    assertThat(cluster.getFinalStep(0)).isEqualTo(5);
+  }
+
+  @Test
+  void threeDamagedReplicasWithTheOnlyCopiesDoNotElect() {
+    restartAllWithDamage(0, 1, 2);
+
+    assertNoElection();
+  }
+
+  @Test
+  void theOverrideAppliesToASafeQuorumThatCannotReadABlock() {
+    restartAllWithDamage(0, 1);
+    MemoryStorage source = cluster.cutPower(2);
+    long lostIndex = source.getFlushedPosition().blockIndex();
+    var unreadable =
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, false) {
+          @Override
+          public void onFetchRequest(
+              Connection connection,
+              long requestId,
+              long firstBlockIndex,
+              boolean isFinalOnly,
+              boolean isSnapshotPreferred) {
+            super.onFetchRequest(connection, requestId, lostIndex + 1, false, false);
+          }
+        };
+    for (long index = 1; index <= lostIndex; index++) {
+      unreadable.append(source.getTail().getBlocks().getBlock(index));
+    }
+    unreadable.beginPromise(source.getStoredPromise(), 0);
+    unreadable.flush();
+    unreadable.advanceFinalBlockIndex(lostIndex);
+    cluster.startReplica(2, unreadable);
+
+    cluster.startForcedSequencer(0, OptionalLong.empty());
+
+    assertThatThrownBy(() -> cluster.runTimeouts(200)).hasMessageContaining("--keep-through-step");
   }
 
   @Test

@@ -8,7 +8,9 @@ import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.disk.DiskFullException;
+import dev.novara.replica.storage.disk.ForwardingDisk;
 import dev.novara.replica.storage.log.BlockLog;
 import dev.novara.replica.storage.log.LogDamageException;
 import dev.novara.replica.storage.log.LogPrefix;
@@ -16,6 +18,7 @@ import dev.novara.replica.storage.log.LogPrepender;
 import dev.novara.replica.storage.log.LogReader;
 import dev.novara.replica.storage.log.Segment;
 import dev.novara.simulator.disk.SimulatedDisk;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -413,6 +416,30 @@ class DamageTest {
     assertThat(recovered.verifyNextSnapshot()).isFalse();
     assertThat(recovered.getSnapshots().listSnapshots()).containsExactly(10L);
     assertThat(recovered.getDamagedBlockIndex()).isZero();
+  }
+
+  @Test
+  void unreadableSnapshotThatNoReplayNeedsIsDeleted() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(5));
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(10));
+    disk.crashProcess();
+    ReplicaDirectory recovered =
+        BlockChain.openDirectory(
+            new ForwardingDisk(disk) {
+              @Override
+              public File open(String name, Mode mode) {
+                if (name.equals("%019d.snapshot".formatted(5))) {
+                  throw new DiskFailureException("cannot read " + name, new IOException());
+                }
+                return super.open(name, mode);
+              }
+            });
+
+    assertThat(recovered.verifyNextSnapshot()).isTrue();
+
+    assertThat(recovered.getSnapshots().listSnapshots()).containsExactly(10L);
   }
 
   @Test

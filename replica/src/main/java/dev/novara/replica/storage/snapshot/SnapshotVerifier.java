@@ -148,10 +148,12 @@ public final class SnapshotVerifier {
       return true;
     } catch (DiskFailureException exception) {
       // Another thread deletes the snapshots that are redundant or pruned.
-      if (file.exists()) {
-        throw exception;
+      if (!file.exists()) {
+        return false;
       }
-      return false;
+      System.getLogger(SnapshotVerifier.class.getName())
+          .log(Level.WARNING, exception.getMessage() + "; it counts as damaged");
+      return true;
     }
   }
 }
