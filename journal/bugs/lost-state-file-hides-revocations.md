@@ -25,9 +25,9 @@
 - **Symptom:** A program ran on one host, resumed on a second, and had a result revoked there. Back on the first host, it resumed from the same step, and the default did not throw.
 - **Cause:** A state whose position was not before the resume step counted as that of the program's last client.
 - **Failed attempt:** A replayed probe of another client marked the steps after it as untracked. That missed a run that was remote or did not resume, a feed without the lane's key, and a resume that was interrupted before the probe.
-- **Fix:** Every resume stores its step as untracked, and the search for probes is gone. An epoch is exempt if the lane is as the state left it, one of its rings has that epoch, and the next final epoch follows it directly. Only that lane can have had its open results. At first only the epoch of the last response was exempt, so a tester's client threw after two handovers.
+- **Fix:** Every resume stores its step as untracked, and the search for probes is gone. An epoch is exempt if the lane is as the state left it, one of its rings has that epoch, and the next final epoch follows it directly. Only that lane can have had its open results. At first only the epoch of the last response was exempt, so a tester's client threw after two handovers. The lane's tail does not show a run on another file that only received events, so each commit also stores its count in the session record.
 - **Cost:** The default also throws for a program that never left its host, if another host led since its resume step, or an epoch's number was skipped. Such a program needed the override for a reboot anyway.
-- **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAResumeOnAnotherHost`, `defaultListenerCannotMissRevokedStepsOfAnotherHostAfterAnInterruptedResume` and `defaultListenerCannotMissRevokedStepsOfAClientThatDidNotResume`.
+- **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAResumeOnAnotherHost`, `defaultListenerCannotMissRevokedStepsOfAnotherHostAfterAnInterruptedResume`, `defaultListenerCannotMissAFillThatOnlyACopyOfItsStateReceived` and `defaultListenerCannotMissRevokedStepsOfAClientThatDidNotResume`.
 
 ## An old state file hid them without a resume step
 

@@ -20,6 +20,7 @@ import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.RequestChannel;
+import dev.novara.protocol.lane.SessionRecord;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -67,6 +68,7 @@ public final class LaneClient implements OrderClient {
   private final CallbackDispatcher dispatcher;
   private final RevokedStepsReporter revokedSteps;
   private final LaneSession session;
+  private final SessionRecord sessionRecord;
   private final StateFlusher flusher;
   private final @Nullable LaneFiles files;
   private final @Nullable ReplicaFeed feed;
@@ -122,9 +124,10 @@ public final class LaneClient implements OrderClient {
             listener instanceof TrackingListener tracking
                 ? tracking.tracker()::onForeignRequest
                 : null);
+    sessionRecord = memory.eventFiles().getSessionRecord(lane);
     session =
         new LaneSession(
-            memory.eventFiles().getSessionRecord(lane),
+            sessionRecord,
             finality,
             settings,
             lane,
@@ -140,11 +143,7 @@ public final class LaneClient implements OrderClient {
       dispatcher = new CallbackDispatcher(state, finality, memory.control(), channel, listener);
       sender =
           new RequestSender(
-              state,
-              channel,
-              session.getRegistration(),
-              memory.eventFiles().getSessionRecord(lane),
-              settings.ringCapacity());
+              state, channel, session.getRegistration(), sessionRecord, settings.ringCapacity());
       if (attachment.needsRecovery() || state.replayStep != 0) {
         startRecovery(lane, nowNanos);
       }
@@ -171,7 +170,11 @@ public final class LaneClient implements OrderClient {
       if (feed == null) {
         throw new NovaraException("a resume step needs a feed: call setFeed");
       }
+      boolean isOfLastClient = state.hasCommitCount(sessionRecord.getCommitCount());
       state.resumeAt(options.resumePoint, control.getGeneration());
+      if (!isOfLastClient) {
+        state.markLaneUntracked();
+      }
     }
     state.checkOpenEntries();
     state.limitOpenTimes(nowNanos);
@@ -621,6 +624,7 @@ public final class LaneClient implements OrderClient {
 
   private void commitState() {
     state.commit();
+    sessionRecord.publishCommitCount(state.getCommitCount());
     committedCallbackCount = dispatcher.getCallbackCount();
     sender.updateSequenceLimit(getConnectionState() == ConnectionState.CONNECTED);
   }

@@ -352,6 +352,23 @@ final class ResumeCallbackTest extends ClientStartFixture {
   }
 
   @Test
+  void defaultListenerCannotMissAFillThatOnlyACopyOfItsStateReceived() {
+    restOrder();
+    client.close();
+    MemorySegment copy = venue.allocateState(createOptions()).copyFrom(state);
+    client = venue.openClient(0, 0, copy, this, createOptions());
+    sendOpenFill();
+    pollClient();
+    venue.failOver(0, 1, 1);
+
+    client =
+        venue.openClient(
+            0, 0, state, _ -> {}, createOptions().setFeed(createFeed()).setResumeStep(1));
+
+    assertThatThrownBy(this::settle).hasMessageContaining("epoch 1 from step 2");
+  }
+
+  @Test
   void defaultListenerAcceptsFailoversToAnotherHostWithoutAResume() {
     restOrder();
     client.close();

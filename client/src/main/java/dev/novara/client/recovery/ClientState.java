@@ -577,6 +577,16 @@ public final class ClientState implements SavedRequests {
     return commitCount;
   }
 
+  /**
+   * Returns whether this state's last client can have published {@code publishedCount}. A kill can
+   * separate a commit from its publication, and release 0.6.0 publishes nothing.
+   */
+  public boolean hasCommitCount(long publishedCount) {
+    return publishedCount == 0
+        || publishedCount == commitCount
+        || publishedCount == commitCount - 1;
+  }
+
   public long getPublishedEnd() {
     return publishedEnd;
   }

@@ -14,6 +14,7 @@ import dev.novara.protocol.Limits;
  * offset 32   the request id whose registrations are final; the active sequencer writes it
  * offset 40   any value that changes while offers are refused, or requests stay unanswered
  * offset 48   a heartbeat that has stayed unchanged for the timeout; the sequencers write it
+ * offset 64   the commit count of the client's state file, or 0; only clients read it
  * offset 128  two bits per firm: 0 not named, 1 cancel on disconnect, 2 end its registration,
  *             3 released
  * </pre>
@@ -29,6 +30,7 @@ public final class SessionRecord {
   private static final int CONFIRMED_ID_OFFSET = 32;
   private static final int SEND_ATTEMPT_OFFSET = 40;
   private static final int EXPIRED_HEARTBEAT_OFFSET = 48;
+  private static final int COMMIT_COUNT_OFFSET = 64;
   private static final int FIRMS_OFFSET = 128;
   private static final int FIRM_BITS = 2;
   private static final long FIRM_MASK = 3;
@@ -58,6 +60,15 @@ public final class SessionRecord {
 
   public long getHeartbeat() {
     return memory.getLongAcquire(address + HEARTBEAT_OFFSET);
+  }
+
+  public long getCommitCount() {
+    return memory.getLong(address + COMMIT_COUNT_OFFSET);
+  }
+
+  /** Shows the next client whether its state file is that of the lane's last client. */
+  public void publishCommitCount(long commitCount) {
+    memory.putLong(address + COMMIT_COUNT_OFFSET, commitCount);
   }
 
   public long getSendAttemptWord() {
