@@ -198,7 +198,9 @@ class NetworkScenarioTest {
 
   @Test
   void firmThatReturnsJustAfterItsCancelGetsNoOrderInBeforeItsNextBind() {
-    for (int count = 0; count < 6; count++) {
+    for (int count = 0; count < 12; count++) {
+      // The order must precede the ingress thread's periodic check, so the phase varies.
+      cluster.runFor(count * Profile.FINALITY_BOUND_NANOS / 12);
       int cancelCount = remote.checkLog();
       firm.setPolling(false);
       cluster.waitUntil("the orders are canceled", () -> remote.checkLog() > cancelCount);
