@@ -199,6 +199,22 @@ class NetworkRegistrationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only the bound gateway reserves the firm, and a heartbeat names no client",
+      failure = "the second client's bind")
+  void clientThatPollsAtAnotherGatewayKeepsItsFirmAfterTheExitOfItsOwn() {
+    bindClient(firstGateway, 1, TIMEOUT_NANOS);
+    Connection standby = secondGateway.connect(FIRM);
+    waitForChallenge(standby, 1, TIMEOUT_NANOS);
+    firstGateway.disable();
+    pollFor(MILLISECOND, TIMEOUT_NANOS, standby);
+
+    assertThat(bindWriter(secondGateway.connect(FIRM), 2, BindMode.SET_TIMEOUT))
+        .as("the second client's bind")
+        .isInstanceOf(Unbound.class);
+  }
+
+  @Test
   void onlyATakeOverReplacesTheSessionOfASilentGateway() {
     bindClient(firstGateway, 1, 0);
     firstGateway.setPaused(true);

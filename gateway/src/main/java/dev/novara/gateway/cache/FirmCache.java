@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * One firm's state after its last final commit, and the queue of steps that it has not reported.
  */
 public final class FirmCache implements Store.FinalState {
-  /** With this many steps in the queue, another program's request starts their omission. */
-  public static final int MAX_STEP_COUNT_WITH_FOREIGN_ORDERS = 10_000;
+  /** From another program's request on, its orders are queued for this many steps and events. */
+  public static final int MAX_FOREIGN_PART_COUNT = 10_000;
 
   /** The counter of the {@link #getForeignOrderStep} at which the stored orders were complete. */
   public static final String FOREIGN_ORDER_STEP_NAME = "foreign_order_step";
@@ -37,6 +37,7 @@ public final class FirmCache implements Store.FinalState {
   /** Release 0.6.0 ignores this key, but would refuse another field of the summary. */
   private static final Key LAST_UNFILTERED_STEP_KEY = new Key(-4, 0L);
 
+  private static final Key FOREIGN_PART_COUNT_KEY = new Key(-5, 0L);
   private static final int RECORD_TABLE = -2;
   private static final int STEP_TABLE = -1;
 
@@ -64,7 +65,7 @@ public final class FirmCache implements Store.FinalState {
     /** Whether a record has followed the last bind, which is then that of a FIX session. */
     boolean isBoundForFix;
 
-    /** Whether another program has sent a request at a full queue since the last commit. */
+    /** Whether {@link #MAX_FOREIGN_PART_COUNT} has been exceeded since the last commit. */
     boolean hasOtherSender;
   }
 
@@ -81,6 +82,9 @@ public final class FirmCache implements Store.FinalState {
   /** No omission of other programs' orders precedes a queued step up to this one. */
   private long lastUnfilteredStep;
 
+  /** The steps and events from another program's first request after the last commit on. */
+  private long foreignPartCount;
+
   /** When this process applied the last commit that accepted a Logon, or null. */
   private @Nullable Long logonNanos;
 
@@ -91,6 +95,8 @@ public final class FirmCache implements Store.FinalState {
         Objects.requireNonNullElseGet(
             buffer.findValue(firm, SUMMARY_KEY, Summary.class), Summary::new);
     failure = buffer.findValue(firm, FAILURE_KEY, String.class);
+    foreignPartCount =
+        Objects.requireNonNullElse(buffer.findValue(firm, FOREIGN_PART_COUNT_KEY, Long.class), 0L);
     lastUnfilteredStep =
         Objects.requireNonNullElse(
             buffer.findValue(firm, LAST_UNFILTERED_STEP_KEY, Long.class), 0L);
@@ -218,10 +224,13 @@ public final class FirmCache implements Store.FinalState {
     step.isFixRequest = result != null && summary.isBoundForFix;
     if (result != null && step.isFixRequest) {
       summary.lastRequestId = Math.max(summary.lastRequestId, result.id());
-    } else if (result != null
-        && !summary.hasOtherSender
-        && summary.endStepIndex - summary.firstStepIndex >= MAX_STEP_COUNT_WITH_FOREIGN_ORDERS) {
-      startOmission(step.step);
+    }
+    if (!isOmittingForeignOrders()
+        && (foreignPartCount > 0 || (result != null && !step.isFixRequest))) {
+      setForeignPartCount(foreignPartCount + step.getPartCount());
+      if (foreignPartCount > MAX_FOREIGN_PART_COUNT) {
+        startOmission(step.step);
+      }
     }
     if (summary.hasOtherSender) {
       // A binary client can cause millions of steps a second, which are reported to that client.
@@ -234,6 +243,13 @@ public final class FirmCache implements Store.FinalState {
       buffer.putValue(firm, new Key(STEP_TABLE, summary.endStepIndex++), step);
     }
     buffer.putValue(firm, SUMMARY_KEY, summary);
+  }
+
+  private void setForeignPartCount(long count) {
+    if (count != foreignPartCount) {
+      foreignPartCount = count;
+      buffer.putValue(firm, FOREIGN_PART_COUNT_KEY, count);
+    }
   }
 
   private void startOmission(long step) {
@@ -303,6 +319,7 @@ public final class FirmCache implements Store.FinalState {
       summary.foreignOrderStep = step - 1;
       summary.hasOtherSender = false;
     }
+    setForeignPartCount(0);
     summary.commitCount++;
     summary.lastRequestId = Math.max(summary.lastRequestId, commit.lastRequestId());
     commit.changes().forEach(this::applyChange);

@@ -1,6 +1,7 @@
 package dev.novara.gateway.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.novara.gateway.cache.FirmCache;
 import dev.novara.gateway.model.FixSimulation;
@@ -350,6 +351,25 @@ final class TakeoverTest {
     simulation.expectReports(firm, "150=F 11= 14=10 39=2");
   }
 
+  @Test
+  void theFillsOfOneOrderOfABinaryClientCountTowardsTheLimit() {
+    simulation.logOn(firm, 0, "");
+    firm.disconnect();
+    simulation.runFor(1000);
+    int entryCount = simulation.gateways[0].tables.get(1).getEntryCount();
+    venue.bindOtherProgram(firm.number, 0);
+    venue.enterOrder(firm.number, 0, OrderFlags.SELL, 100, 1_000_000);
+
+    for (int index = 0; index < FirmCache.MAX_FOREIGN_PART_COUNT; index++) {
+      buyQuantity(1);
+    }
+    simulation.runFor(2000);
+
+    // Each fill is a step and an event.
+    assertThat(simulation.gateways[0].tables.get(1).getEntryCount() - entryCount)
+        .isCloseTo(FirmCache.MAX_FOREIGN_PART_COUNT / 2, within(10));
+  }
+
   /** The order "a" and one of the binary client are filled, and another of 10 rests. */
   private void fillQueueWithABinaryClientsSteps() {
     enterFirstOrder();
@@ -359,7 +379,7 @@ final class TakeoverTest {
     venue.enterOrder(firm.number, venue.getTimeMicros(), OrderFlags.SELL, 100, 1);
     buyQuantity(11);
     venue.enterOrder(firm.number, venue.getTimeMicros(), OrderFlags.SELL, 100, 10);
-    for (int index = 0; index < FirmCache.MAX_STEP_COUNT_WITH_FOREIGN_ORDERS; index++) {
+    for (int index = 0; index < FirmCache.MAX_FOREIGN_PART_COUNT; index++) {
       venue.enterOrder(firm.number, 0, OrderFlags.SELL, 100, 1);
     }
     simulation.runFor(1000);
