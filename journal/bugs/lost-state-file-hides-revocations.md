@@ -33,6 +33,6 @@
 
 - **Symptom:** After a power loss, a state file on a disk lacked the last results. A client without a resume step ignored their revocation.
 - **Cause:** Only a resume stored an untracked step, because an old file looks like a complete one that was copied after a kill.
-- **Fix:** A file of another boot that no `close` has marked stores its position as untracked, with or without a feed. The mark ends once the client has reported every ended epoch of the running venue.
+- **Fix:** A file of another boot that no `close` has marked stores its position as untracked, with or without a feed. The mark ends once the client has reported every ended epoch of the running venue. `open` flushes the default file too, because a lane directory can be on a disk.
 - **Cost:** The default also throws for a complete file that was copied after a kill, or whose program a signal ended before an orderly reboot, as a tester showed. A shutdown hook cannot mark the file, because the program's thread can still send and commit. Files of format versions 1 and 2 have no mark of a close, and count as complete.
 - **Test:** `ResumeCallbackTest.defaultListenerCannotMissRevokedStepsOfAnOldStateFileWithoutAResumeStep`, which was expected to fail before.

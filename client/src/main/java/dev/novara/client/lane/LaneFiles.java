@@ -29,7 +29,9 @@ public final class LaneFiles implements AutoCloseable {
   private final List<AutoCloseable> resources = new ArrayList<>();
   private final LaneMemory memory;
   private final long generation;
-  private final @Nullable MappedFile durableStateFile;
+  private final MappedFile stateFile;
+  private final boolean isDefaultStateFile;
+  private boolean hasStartedFlush;
 
   /** The state file, if this object has created it. */
   private final @Nullable Path newStatePath;
@@ -54,10 +56,11 @@ public final class LaneFiles implements AutoCloseable {
         assignToDirectoryOwner(statePath);
       }
       upgradeStateFile(statePath);
-      MappedFile stateFile = register(MappedFile.open(statePath, true));
-      AutoCloseable closeMark = () -> ClientState.markClosed(stateFile, control);
+      MappedFile openedFile = register(MappedFile.open(statePath, true));
+      stateFile = openedFile;
+      AutoCloseable closeMark = () -> ClientState.markClosed(openedFile, control);
       resources.add(closeMark);
-      durableStateFile = options.stateFile == null ? null : stateFile;
+      isDefaultStateFile = options.stateFile == null;
       memory =
           new LaneMemory(
               control,
@@ -76,13 +79,18 @@ public final class LaneFiles implements AutoCloseable {
     return memory;
   }
 
-  /** Flushes the state file on another thread, unless it is the default, which no boot keeps. */
+  /**
+   * Flushes the state file on another thread. The default one is flushed only by the first call, so
+   * that a lane directory on a disk keeps no mark of the last close.
+   */
   public CompletableFuture<Void> startFlush() {
-    return durableStateFile == null
-        ? StateFlusher.NO_FLUSH
-        : CompletableFuture.runAsync(
-            durableStateFile.getSegment()::force,
-            task -> Thread.ofPlatform().name("novara-flush").daemon().start(task));
+    if (isDefaultStateFile && hasStartedFlush) {
+      return StateFlusher.NO_FLUSH;
+    }
+    hasStartedFlush = true;
+    return CompletableFuture.runAsync(
+        stateFile.getSegment()::force,
+        task -> Thread.ofPlatform().name("novara-flush").daemon().start(task));
   }
 
   /** Reverts the creation of the state file. Call it before {@link #close} releases its lock. */

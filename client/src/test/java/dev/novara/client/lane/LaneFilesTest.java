@@ -14,6 +14,7 @@ import dev.novara.client.OrderEvent;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.Response;
+import dev.novara.client.recovery.StateFlusher;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -287,6 +288,18 @@ final class LaneFilesTest {
             "final ACCEPTED of LIMIT 11 of firm 2 at epoch 1, step 1",
             "revoked ACCEPTED of LIMIT 12 of firm 2 at epoch 1, step 2",
             "event MAKER_FILL of order 11 of firm 2, quantity 4, at epoch 2, step 2");
+  }
+
+  /** On a disk, the mark of the last close would otherwise survive a power loss. */
+  @Test
+  void defaultStateFileIsFlushedOnlyOnce() {
+    try (var files = new LaneFiles(directory, 0, OPTIONS)) {
+      var firstFlush = files.startFlush();
+      firstFlush.join();
+
+      assertThat(firstFlush).isNotSameAs(StateFlusher.NO_FLUSH);
+      assertThat(files.startFlush()).isSameAs(StateFlusher.NO_FLUSH);
+    }
   }
 
   private LaneClient openLane(int lane) {
