@@ -198,20 +198,42 @@ class NetworkRegistrationTest {
     assertThat(exchange(other, new Bind(2, otherChallenge, 0))).isInstanceOf(Unbound.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientKeepsItsFirmWhileItMovesFromAFailedGateway(boolean isPaused) {
+    bindClient(firstGateway, 1, 0);
+    failFirstGateway(isPaused);
+    cluster.runFor(TIMING.getLeaderTimeoutNanos());
+
+    assertThat(exchange(secondGateway.connect(FIRM), new Bind(2, 0, 0)))
+        .as("the second client's bind")
+        .isEqualTo(new Unbound(UnbindCause.FIRM_IN_USE, 0));
+    bindClient(secondGateway, 1, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondClientGetsTheFirmOfAFailedGatewayAfterTheRebindTimeout(boolean isPaused) {
+    bindClient(firstGateway, 1, 0);
+    failFirstGateway(isPaused);
+    cluster.runFor(TIMING.getRebindTimeoutNanos() + MILLISECOND);
+
+    bindClient(secondGateway, 2, 0);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "only the bound gateway reserves the firm, and a heartbeat names no client",
+      value = "a closed connection ends its reservation, and a heartbeat names no client",
       failure = "the second client's bind")
-  void clientThatPollsAtAnotherGatewayKeepsItsFirmAfterTheExitOfItsOwn() {
-    bindClient(firstGateway, 1, TIMEOUT_NANOS);
+  void clientThatPollsAtAnotherGatewayKeepsItsFirmAfterItsOwnHasClosedTheConnection() {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
     Connection standby = secondGateway.connect(FIRM);
-    waitForChallenge(standby, 1, TIMEOUT_NANOS);
-    firstGateway.disable();
-    pollFor(MILLISECOND, TIMEOUT_NANOS, standby);
+    connection.commands.add(new GatewayService.Close());
+    pollFor(5 * MILLISECOND, TIMEOUT_NANOS, standby);
 
-    assertThat(bindWriter(secondGateway.connect(FIRM), 2, BindMode.SET_TIMEOUT))
+    assertThat(exchange(secondGateway.connect(FIRM), new Bind(2, 0, 0)))
         .as("the second client's bind")
-        .isInstanceOf(Unbound.class);
+        .isEqualTo(new Unbound(UnbindCause.FIRM_IN_USE, 0));
   }
 
   @Test
@@ -417,6 +439,14 @@ class NetworkRegistrationTest {
       pollNanos = getNowNanos();
     }
     cluster.runFor(MILLISECOND);
+  }
+
+  private void failFirstGateway(boolean isPaused) {
+    if (isPaused) {
+      firstGateway.setPaused(true);
+    } else {
+      firstGateway.disable();
+    }
   }
 
   private Connection bindClient(GatewayService gateway, long clientId, long timeoutNanos) {

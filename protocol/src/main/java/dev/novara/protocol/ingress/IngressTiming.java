@@ -42,6 +42,14 @@ public record IngressTiming(int boundNanos, int finalityBoundNanos, long electio
     return Math.max(MIN_CHALLENGE_TIMEOUT_NANOS, electionTimeoutNanos);
   }
 
+  /**
+   * Returns the time from a gateway's last message in which only its own binary clients may bind
+   * their firms elsewhere. They need the leader timeout to notice, and then a challenge.
+   */
+  public long getRebindTimeoutNanos() {
+    return getLeaderTimeoutNanos() + getChallengeTimeoutNanos();
+  }
+
   /** Returns the slack of a request that names none. */
   public int getDefaultSlackNanos() {
     return (int) Math.min(Integer.MAX_VALUE, Math.max(finalityBoundNanos / 4, 4L * boundNanos));

@@ -23,6 +23,9 @@ final class FirmSession {
     }
   }
 
+  /** The client that had the firm at a gateway whose last message came at {@code messageNanos}. */
+  record LostClient(long clientId, long messageNanos) {}
+
   final int firm;
   final RequestQueue queue;
 
@@ -40,6 +43,9 @@ final class FirmSession {
 
   /** It outlasts the session's epoch, and standbys have it too. */
   @Nullable Reservation reservation;
+
+  /** It is set when the reservation's link closes, until the next bind or reservation. */
+  @Nullable LostClient lostClient;
 
   /** The client of the last bind or reservation, which has no need to await reservations. */
   @Nullable Long lastClientId;

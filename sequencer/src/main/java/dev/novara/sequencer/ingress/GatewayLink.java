@@ -166,6 +166,11 @@ final class GatewayLink {
     statusNanos = nowNanos - timing.getReportIntervalNanos();
   }
 
+  /** Returns the time of the last message, or of the last attempt to connect. */
+  long getMessageNanos() {
+    return messageNanos;
+  }
+
   void onFrame(long nowNanos) {
     messageNanos = nowNanos;
   }

@@ -9,6 +9,7 @@ import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressShards;
 import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.ingress.UnbindCause;
+import dev.novara.sequencer.ingress.FirmSession.LostClient;
 import dev.novara.sequencer.ingress.FirmSession.Reservation;
 import dev.novara.sequencer.ingress.FirmSession.State;
 import java.util.ArrayList;
@@ -107,6 +108,9 @@ final class SessionBinder {
         writesRecords && epoch != 0 && hasTickSizeConflict.test(link)
             ? UnbindCause.TICK_SIZE_DIFFERS
             : findRefusal(firm, clientId, timeoutNanos, mode, nowNanos);
+    if (refusal == null && !writesRecords && isRebindAwaited(firm, clientId, nowNanos)) {
+      refusal = UnbindCause.FIRM_IN_USE;
+    }
     if (refusal != null) {
       link.sendUnbound(firm, sessionId, refusal, 0);
       return;
@@ -122,6 +126,7 @@ final class SessionBinder {
     session.challenges.clearChallenges();
     session.unbind(UnbindCause.REPLACED);
     session.state = State.DRAINING;
+    session.lostClient = null;
     session.link = link;
     session.sessionId = sessionId;
     session.clientId = clientId;
@@ -158,6 +163,7 @@ final class SessionBinder {
     FirmSession session = getOrCreateSession(firm);
     if (session.reservation == null || !reservation.isOlderThan(session.reservation)) {
       session.reservation = reservation;
+      session.lostClient = null;
       session.lastClientId = reservation.clientId();
       if (shards.findShard(firm) != shard) {
         misroutedReservations.addReservation(firm, reservation);
@@ -200,6 +206,7 @@ final class SessionBinder {
     unbindSessions(session -> link.equals(session.link), UnbindCause.LINK_LOST);
     for (FirmSession session : sessions) {
       if (session.reservation != null && link.equals(session.reservation.link())) {
+        session.lostClient = new LostClient(session.reservation.clientId(), link.getMessageNanos());
         endReservation(session);
       }
     }
@@ -309,6 +316,21 @@ final class SessionBinder {
     return otherLink != null && (mode == BindMode.IF_UNUSED || otherLink.isPresent(nowNanos))
         ? UnbindCause.FIRM_IN_USE
         : null;
+  }
+
+  /**
+   * Returns whether another client has lost its gateway, and can still be on its way to the next.
+   */
+  private boolean isRebindAwaited(int firm, long clientId, long nowNanos) {
+    FirmSession session = getOrCreateSession(firm);
+    GatewayLink silentLink = findLinkOfOtherClient(session, clientId);
+    if (silentLink != null && silentLink.isOpen()) {
+      return nowNanos - silentLink.getMessageNanos() <= timing.getRebindTimeoutNanos();
+    }
+    LostClient lostClient = session.lostClient;
+    return lostClient != null
+        && lostClient.clientId() != clientId
+        && nowNanos - lostClient.messageNanos() <= timing.getRebindTimeoutNanos();
   }
 
   /** Returns the gateway of another client that has the firm's session, or else its reservation. */
