@@ -169,9 +169,13 @@ class NetworkScenarioTest {
     GatewayService paused = remote.gateways.getFirst();
     Connection connection = paused.connect(FIRM);
     long challenge = ((Unbound) exchange(connection, new Bind(1, 0, timeoutNanos))).challenge();
+    // The first client ends before the pause, so the later one binds while the challenge is valid.
+    firm.setPolling(false);
+    firm.restart();
+    cluster.runFor(MILLISECOND);
     paused.setPaused(true);
     connection.commands.add(new Bind(1, challenge, timeoutNanos));
-    firm.restart();
+    firm.setPolling(true);
     cluster.waitUntil("the later client is bound", firm::isBound);
     firm.setPolling(false);
     firm.restart();

@@ -39,6 +39,7 @@ abstract class RequestSchedulerFixture {
   final IngressCounters counters = new IngressCounters(Counters.createInMemory(), 0);
   final FirmSession first = new FirmSession(0);
   final FirmSession second = new FirmSession(1);
+  final AdmissionGate gate = new AdmissionGate();
   RoundEngine engine;
   private RequestScheduler scheduler;
   long lastOrderId = 1;
@@ -51,7 +52,6 @@ abstract class RequestSchedulerFixture {
     ControlBlock control =
         ControlBlock.initialize(SharedMemory.DIRECT, address, settings, 0, 0, clock.nanoTime());
     long[] lanes = LaneLayout.allocateLanes(arena, settings);
-    var gate = new AdmissionGate();
     gate.setStepLimit(Long.MAX_VALUE);
     engine =
         new RoundEngine(
