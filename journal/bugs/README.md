@@ -235,6 +235,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A synced replica never got the last blocks of an idle log](stream-behind-its-replica.md)
 - [A pause during a query blocked later queries for three times as long](pause-during-query-blocks-certificates.md)
 - [Slow readers of old steps starved a recent subscription](slow-readers-starve-replay.md)
+- [A connection that sent queries back to back stayed at its former shard](querying-connection-never-moves-shard.md)
 
 ## Clients
 
@@ -541,6 +542,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A FIX Logon stored all orders of the firm's binary client in one commit](logon-stores-all-foreign-orders-at-once.md)
 - [One disk's restore id made the other four replicas empty](old-restore-id-empties-replicas.md)
 - [`--accept-data-loss` had no effect on a safe quorum that could not read a block](unreadable-block-defeats-override.md)
+- [One quiet firm withheld the BUSY answers of busy firms](quiet-firm-withholds-answers.md)
 
 ## Keys and grants
 

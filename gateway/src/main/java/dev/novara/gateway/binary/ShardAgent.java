@@ -70,6 +70,7 @@ final class ShardAgent implements Agent, Venue {
   private final UnsafeBuffer requestRecords =
       new UnsafeBuffer(new byte[IngressMessages.MAX_OPEN_REQUESTS * IngressMessages.REQUEST_BYTES]);
   private boolean hasPendingWrites;
+  private boolean hasMisroutedMember;
   private int reportedBoundCount;
   private long checkNanos = System.nanoTime();
   private long lastRequestNanos = checkNanos;
@@ -219,6 +220,7 @@ final class ShardAgent implements Agent, Venue {
       router.setLeaderLaneMask(endpoint.getLeaderLaneMask());
     }
     int boundCount = 0;
+    hasMisroutedMember = false;
     List<Member> movingMembers = new ArrayList<>();
     for (Member member : members.values()) {
       if (member.login.isRevoked) {
@@ -226,9 +228,8 @@ final class ShardAgent implements Agent, Venue {
       }
       member.session.checkIdleTimeout(nowNanos);
       boundCount += member.session.isBound() ? 1 : 0;
-      if (!member.isQueued
-          && member.session.canMove()
-          && router.findShard(member.login.firm) != shard) {
+      hasMisroutedMember |= router.findShard(member.login.firm) != shard;
+      if (isMoveDue(member)) {
         movingMembers.add(member);
       }
     }
@@ -236,6 +237,12 @@ final class ShardAgent implements Agent, Venue {
     // All shards add to this counter.
     boundSessionCount.getAndAdd(boundCount - reportedBoundCount);
     reportedBoundCount = boundCount;
+  }
+
+  private boolean isMoveDue(Member member) {
+    return !member.isQueued
+        && member.session.canMove()
+        && router.findShard(member.login.firm) != shard;
   }
 
   /** A new connection would interrupt the client's polls, and end its reservation. */
@@ -296,6 +303,12 @@ final class ShardAgent implements Agent, Venue {
         requireNonNull(members.get(session))
             .key
             .interestOps(SelectionKey.OP_READ | SelectionKey.OP_WRITE);
+      } else if (hasMisroutedMember) {
+        // A client that sends queries back to back can move only just after an answer.
+        Member member = requireNonNull(members.get(session));
+        if (isMoveDue(member)) {
+          moveMember(member);
+        }
       }
       nowNanos = System.nanoTime();
     }

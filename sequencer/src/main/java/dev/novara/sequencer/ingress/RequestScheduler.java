@@ -114,13 +114,13 @@ final class RequestScheduler {
     sentCount = 0;
     appliedCount = 0;
     for (; quietCount > 0 && sentCount < batchSize / 2; quietCount--) {
-      runQuietTurn(nowNanos);
+      runQuietTurn(busyCount > 0 ? batchSize / 2 - sentCount : MAX_QUIET_COUNT, nowNanos);
     }
     for (; busyCount > 0 && sentCount < batchSize; busyCount--) {
       runTurn(busySessions.remove(), turnSize, nowNanos);
     }
     for (; quietCount > 0 && sentCount < batchSize; quietCount--) {
-      runQuietTurn(nowNanos);
+      runQuietTurn(MAX_QUIET_COUNT, nowNanos);
     }
     for (long mask = openLanes; mask != 0; mask &= mask - 1) {
       getLane(Long.numberOfTrailingZeros(mask)).channel.publishNow(clock);
@@ -129,10 +129,10 @@ final class RequestScheduler {
     return sentCount + shedCount;
   }
 
-  private void runQuietTurn(long nowNanos) {
+  private void runQuietTurn(int turnSize, long nowNanos) {
     FirmSession session = quietSessions.remove();
     if (session.queue.getCount() <= MAX_QUIET_COUNT) {
-      runTurn(session, MAX_QUIET_COUNT, nowNanos);
+      runTurn(session, turnSize, nowNanos);
     } else {
       busySessions.add(session);
     }
