@@ -543,6 +543,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [One disk's restore id made the other four replicas empty](old-restore-id-empties-replicas.md)
 - [`--accept-data-loss` had no effect on a safe quorum that could not read a block](unreadable-block-defeats-override.md)
 - [One quiet firm withheld the BUSY answers of busy firms](quiet-firm-withholds-answers.md)
+- [`--keep-through-step` erased readable steps before its step (open)](forced-election-cuts-at-earlier-damage.md)
 
 ## Keys and grants
 

@@ -4,6 +4,7 @@ import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
@@ -269,6 +270,46 @@ class DamageTest {
     }
 
     assertThat(recovered.getLog().getFlushedPosition()).isEqualTo(segments.get(4).base());
+  }
+
+  @Test
+  void abandoningABlockErasesNoReadableBlockBeforeIt() {
+    BlockLog log = abandonThirdBlockAfterDamageToTheFirst().getLog();
+
+    assertThat(log.getFlushedBlockIndex()).isGreaterThanOrEqualTo(2);
+    try (LogReader reader = log.newReader()) {
+      reader.seekBlock(2);
+      assertThat(reader.readFlushedBlock().getPosition()).isEqualTo(chain.getPositions().get(1));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a log can be cut only at the first defect of a segment",
+      failure = "last block")
+  void abandonsABlockThatFollowsAnotherDefectOfItsSegment() {
+    BlockLog log = abandonThirdBlockAfterDamageToTheFirst().getLog();
+
+    assertThat(log.getFlushedBlockIndex()).as("last block").isEqualTo(2);
+  }
+
+  private ReplicaDirectory abandonThirdBlockAfterDamageToTheFirst() {
+    var settings = new StorageSettings(1 << 20, 8 << 10, 16 << 10, 0);
+    BlockLog log = BlockChain.openDirectory(disk, settings).getLog();
+    for (int count = 0; count < 4; count++) {
+      BlockChain.appendBlock(log, chain.addBlock());
+      log.flush();
+    }
+    log.advanceFinalBlockIndex(Long.MAX_VALUE);
+    log.sealTail();
+    disk.crashProcess();
+    ReplicaDirectory directory = BlockChain.openDirectory(disk, settings);
+    List.of(1, 3)
+        .forEach(page -> disk.flipBit(listSegments().getFirst(), (page * PAGE_BYTES + 100) * 8L));
+
+    directory.abandonBlock(3);
+    directory.discardDamagedBlocks();
+    return directory;
   }
 
   @Test

@@ -11,9 +11,11 @@ import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.disk.Disk;
 import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.disk.DiskFullException;
+import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -352,18 +354,45 @@ public final class BlockLog {
     return hasDamageReport() ? view.getHighestDamagedIndex() : 0;
   }
 
-  /** Returns whether the block is unreadable, and if so makes it the reported damage. */
+  /**
+   * Returns whether the block is unreadable, and if so makes it the reported damage. It returns
+   * false if the cut would also erase a readable block, which can be the last copy.
+   */
   public boolean selectDamagedBlock(long blockIndex) {
+    if (isReadable(blockIndex)) {
+      return false;
+    }
+    LogState state = view.getState();
+    Segment segment = state.segments().get(state.findSegmentOfBlock(blockIndex));
+    long cutIndex = findLastIntactBlock(segment, blockIndex - 1);
+    if (LongStream.range(cutIndex + 1, blockIndex).anyMatch(this::isReadable)) {
+      System.getLogger(BlockLog.class.getName())
+          .log(
+              Level.WARNING,
+              "not giving up block %d: %s is also damaged after block %d, so the readable blocks between them would be erased"
+                  .formatted(blockIndex, segment.getFileName(), cutIndex));
+      return false;
+    }
+    view.replaceDamage(new LogView.Damage(segment, blockIndex));
+    return true;
+  }
+
+  private boolean isReadable(long blockIndex) {
     try (LogReader reader = newReader()) {
       reader.seekBlock(blockIndex);
       reader.readFlushedBlock();
-      return false;
-    } catch (LogDamageException exception) {
-      LogState state = view.getState();
-      view.replaceDamage(
-          new LogView.Damage(
-              state.segments().get(state.findSegmentOfBlock(blockIndex)), blockIndex));
       return true;
+    } catch (LogDamageException _) {
+      return false;
+    }
+  }
+
+  private long findLastIntactBlock(Segment segment, long maxBlockIndex) {
+    try (var reader = new SegmentReader(disk, null)) {
+      SegmentReader.Head head = reader.readHead(segment.sequence());
+      return head == null
+          ? segment.base().blockIndex()
+          : SegmentScan.readIntactBlocks(reader, head, maxBlockIndex).position().blockIndex();
     }
   }
 
