@@ -246,3 +246,27 @@ The simulator's check also found a planted decision that outlives its registrati
 Models that had written none of these changes read them. Two gaps in the checks of a resume are [closed](bugs/audit-rejects-revocation-of-undelivered-event.md). These remain:
 
 - `HandoverCommandTest` and `RollingUpgradeTest` have an election timeout of 10 s instead of 1 s, so they no longer notice a stall of 1-10 s. `MemberCommandTest` has 1 s again, and kills replicas without a wait for health.
+
+## Testers of `7a12c687` and of the fixes that followed
+
+All testers were models, and ran real processes on a machine with a load average of 100-370. So none judged the two time bounds.
+
+| Commit | Part | Finds | What held |
+|---|---|---|---|
+| `7a12c687` | The core, with a record checked against every promise | 2 | Two spinning runs at 40M/s with kills, pauses, a handover and a wipe: 1.67 billion requests, whose 179M steps equalled a reference book |
+| | Gateways and remote clients | 3 | 2.2M fills of stalling makers; 24 takeovers during a large Logon |
+| | The operator's tools | 3 | A rolling upgrade from 0.6.0, back, and through `upgrade finish`; three restores across both releases |
+| `73f0418f` | The election beside damaged replicas, the relay and the backfill | 4 | 76 rounds of damage, wipes, rollbacks and power losses lost no final step. Half of them waited. |
+| | Due cancels, another program's fills and the default listener | 5 | No early cancel in 34 faults; 226 logged requests were each answered once |
+| `1c877e7b` | The ingress, a long close and a gateway's feed | 2 | 2.6M responses equalled the log; five closes of 1.5-2.7M orders |
+| | Upgrades, incarnations at gateways, and snapshots | 0 | Three upgrades from 0.6.0; forced elections, restores and a rehearsal under running gateways |
+| `56f61165` | Three further election rules | 1 | 59 power losses with damage and interrupted elections |
+
+One result is unexplained. In one of the three upgrades, a lane session lacked 4,178 events, apparently from the kills of the sequencers on. Its data was not kept, and the other two runs did not repeat it.
+
+One of these testers read the changes to existing tests. It found no changed seed and no relaxed rule of a checker, but these tests are less strict:
+
+- `UpgradeTest` overrides `onStepsRevoked`, and `ResumeCallbackTest` lost eight cases, because the default listener now throws there.
+- `FeedCommandsTest` accepts any count of archived segments.
+- The audit starts its faults only after the C client's first result, so none hits its first connection.
+- `LaneMonitorTest` has no case of a stall with a monitor that samples 1 ms late.
