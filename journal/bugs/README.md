@@ -544,6 +544,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`--accept-data-loss` had no effect on a safe quorum that could not read a block](unreadable-block-defeats-override.md)
 - [One quiet firm withheld the BUSY answers of busy firms](quiet-firm-withholds-answers.md)
 - [`--keep-through-step` erased readable steps before its step (open)](forced-election-cuts-at-earlier-damage.md)
+- [A stopped host's old decision canceled a connected client's orders](stopped-host-repeats-due-cancel.md)
 
 ## Keys and grants
 

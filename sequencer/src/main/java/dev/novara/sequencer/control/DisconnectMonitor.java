@@ -79,7 +79,8 @@ final class DisconnectMonitor {
 
   /**
    * The firms that a request has named after a silence. Their registration is logged again, because
-   * a standby can miss all polls of a short session.
+   * a standby can miss all polls of a short session, and a stopped host can keep a decision to
+   * cancel. A standby logs it when it leads, unless another sequencer has done so.
    */
   private final BitSet returningFirms = new BitSet(Limits.MAX_FIRMS);
 
@@ -369,13 +370,14 @@ final class DisconnectMonitor {
         silentNanos[firm] += wasJustConnected[firm] ? firstSilentNanos : elapsedNanos;
       }
       boolean isNewlyRegistered = !isRebuilding && pollRegistrationStart(firm);
-      if (requestedNanos <= 0 || epoch == 0) {
+      boolean hasNewRegistration = pollRegistrationStep(firm, finalStep);
+      if (requestedNanos <= 0 || (epoch == 0 && hasNewRegistration)) {
         returningFirms.clear(firm);
       } else if (isNewRequest && silentNanos[firm] > LOCAL_MARGIN_SCANS * scanIntervalNanos) {
         returningFirms.set(firm);
       }
       // The submitter of a step has seen the poll itself, and the step can follow a long stall.
-      boolean isPollLogged = pollRegistrationStep(firm, finalStep) && !isOwnRegistration(firm);
+      boolean isPollLogged = hasNewRegistration && !isOwnRegistration(firm);
       wasJustConnected[firm] =
           isNewlyRegistered || isPollLogged || (hasClient && watch.record.isHeartbeatForFirm(firm));
       if (wasJustConnected[firm]) {
