@@ -545,6 +545,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [One quiet firm withheld the BUSY answers of busy firms](quiet-firm-withholds-answers.md)
 - [`--keep-through-step` erased readable steps before its step (open)](forced-election-cuts-at-earlier-damage.md)
 - [A stopped host's old decision canceled a connected client's orders](stopped-host-repeats-due-cancel.md)
+- [A second standby disturbed the first one's election](second-standby-disturbs-election.md)
 
 ## Keys and grants
 

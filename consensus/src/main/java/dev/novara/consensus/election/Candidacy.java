@@ -30,6 +30,10 @@ public final class Candidacy {
   private boolean isBlockLost;
   private boolean hasQuorum;
   private long quorumNanos;
+
+  /** The highest epoch at the last check of the pre-votes. */
+  private int checkedEpoch;
+
   private long earliestNanos;
   private long backOffNanos;
   private int timeoutFactor = 1;
@@ -70,6 +74,13 @@ public final class Candidacy {
   }
 
   public boolean isElectionDue(long nowNanos, boolean acceptsDataLoss) {
+    // The first status with a rival's epoch precedes the other statuses and that rival's report.
+    // It also changes the order of turns, which could make this sequencer the first at once.
+    if (hasQuorum && highestEpoch > checkedEpoch) {
+      long endNanos = nowNanos + settings.electionTimeoutNanos() / RANKS_PER_TIMEOUT;
+      earliestNanos = endNanos - earliestNanos > 0 ? endNanos : earliestNanos;
+    }
+    checkedEpoch = highestEpoch;
     preVotes.clear();
     int timedOutCount = 0;
     for (ReplicaSession session : sessions) {
