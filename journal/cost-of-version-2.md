@@ -26,3 +26,20 @@ Both ranges overlap, but ff5432dc has more BUSY in three pairs at each rate.
 | Client's poll | The stores that record what a callback has delivered |
 
 The gateways and `trades` were not timed.
+
+## With the later fixes
+
+These are six alternating pairs of `open.toml`, with `82712a5c` and `5894c87b`. Every run had `history_ok`, and at most 0.9% steal time, but for 2.7% in the second of `82712a5c`.
+Since `aaded7d1`, the round has one more field in a rejection's tag, the commit path another limit for a second standby, and a client's poll one more store in each commit of its state.
+
+| | `82712a5c` | `5894c87b` |
+|---|---|---|
+| Goodput, M/s | 7.89, 6.11, 8.06, 9.03, 9.60, 9.59 | 7.74, 9.18, 8.40, 9.84, 6.67, 10.1 |
+| BUSY, % | 80.3, 84.7, 79.8, 77.4, 76.0, 76.0 | 80.6, 77.1, 79.0, 75.4, 83.3, 74.7 |
+| Late responses | 2,599; 2,011; 2,447; 574; 1,435; 1,516 | 1,413; 487; 769; 2,162; 2,781; 1,004 |
+| Maximum, µs | 59; 790; 174; 42; 39; 52 | 81; 66; 35; 10; 81; 1,647 |
+| Late notices | 0; 20,896; 1,591; 0; 1,751; 0 | 5,547; 1,803; 2,099; 0; 715; 1,714 |
+| BUSY at 5M/s, % | 13.9, 18.9, 17.7, 6.3, 7.2, 9.0 | 19.8, 15.6, 11.9, 12.1, 16.9, 7.2 |
+
+The medians of the goodput are 8.5 and 8.8M/s, which is within the noise. The median BUSY at 5M/s is 11% and 14%, and it was 11% and 13% in [eight earlier pairs](../docs/performance.md#the-open), so that may be a real cost.
+The changes to the ingress and the gateways were not timed in pairs.
