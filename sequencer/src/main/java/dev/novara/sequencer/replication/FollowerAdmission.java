@@ -35,6 +35,9 @@ final class FollowerAdmission {
   /** A replica that lags more, as after a restart, is no spare, and catches up at no cost. */
   private static final int MAX_SPARE_LAG_BOUNDS = 100;
 
+  /** The spares stay limited this long without a gateway, so that one can restart. */
+  private static final long GATEWAY_RESTART_NANOS = 60_000_000_000L;
+
   /**
    * Without a gateway, no running client waits for an applier, so a whole open may queue. This many
    * times a standby's maximum lag is 84M steps, or 2 s at 40M/s.
@@ -56,6 +59,7 @@ final class FollowerAdmission {
   private final LagLimit medianLimit;
   private final long[] appliedSteps = new long[Limits.REPLICA_COUNT];
   private final long[] speeds = new long[Limits.REPLICA_COUNT];
+  private long spareLimitEndNanos = Long.MIN_VALUE;
 
   FollowerAdmission(ConsensusSettings settings) {
     maxLagSteps = settings.getMaxStandbyLagSteps();
@@ -117,13 +121,14 @@ final class FollowerAdmission {
   long computeApplierLimit(
       IntFunction<@Nullable ApplierReport> reports, IntToLongFunction flushedSteps) {
     int count = 0;
-    boolean hasGateway = false;
     for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
       ApplierReport report = reports.apply(index);
       if (report != null) {
         appliedSteps[count] = report.getAppliedStep();
         speeds[count++] = report.getStepsPerSecond();
-        hasGateway |= report.hasGateway();
+        if (report.hasGateway()) {
+          spareLimitEndNanos = inputs.nowNanos + GATEWAY_RESTART_NANOS;
+        }
       }
     }
     if (count == 0) {
@@ -152,7 +157,7 @@ final class FollowerAdmission {
       boolean isSpare =
           report.getStepsPerSecond() / 1e9 >= MIN_SPEED_SHARE * medianStepsPerNano
               && inputs.finalStep - report.getAppliedStep() <= MAX_SPARE_LAG_BOUNDS * stepsPerBound;
-      if (report.hasGateway() || (hasGateway && isSpare)) {
+      if (report.hasGateway() || (isSpare && inputs.nowNanos < spareLimitEndNanos)) {
         stepLimit = Math.min(stepLimit, replicaLimit);
       }
     }

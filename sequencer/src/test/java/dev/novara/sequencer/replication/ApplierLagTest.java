@@ -118,9 +118,6 @@ final class ApplierLagTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "admission is not paced while the only gateway restarts",
-      failure = "wait of a bind")
   void aBindAfterTheRestartOfTheOnlyGatewayWaitsForNoBacklog() {
     restartGatewayDuringTheOpen();
 
@@ -130,11 +127,22 @@ final class ApplierLagTest {
   }
 
   @Test
-  void theBacklogOfAGatewaysRestartEndsDuringTheOpen() {
-    restartGatewayDuringTheOpen();
+  void theBacklogAtTheFirstGatewaysStartEndsDuringTheOpen() {
+    runMillis(3000, OPEN_RATE);
+    first.hasGateway = true;
 
     assertThat(runMillis(15_000, OPEN_RATE)).isGreaterThan(first.stepsPerSecond / 2);
     assertThat(lastStep - first.appliedStep).isLessThan(first.stepsPerSecond / 20);
+  }
+
+  @Test
+  void aMinuteAfterTheLastGatewayAShortOpenIsFreeAgain() {
+    first.hasGateway = true;
+    runMillis(1000, OPEN_RATE);
+    first.hasGateway = false;
+    runMillis(60_000, 1_000_000);
+
+    assertThat(runMillis(2000, OPEN_RATE)).isEqualTo(2 * OPEN_RATE);
   }
 
   private void restartGatewayDuringTheOpen() {
