@@ -65,6 +65,9 @@ final class BackfillAgent implements Agent, AutoCloseable {
   /** The log's first segment, if {@code archivePass} searches for blocks that no peer's log has. */
   private @Nullable Segment missingHead;
 
+  /** Whether no pass over the peers' snapshots has ended since the start or the last backfill. */
+  private boolean isSnapshotPassDue = true;
+
   private long retryNanos;
   private int retryFactor = 1;
   private int timeoutFactor = 1;
@@ -116,6 +119,7 @@ final class BackfillAgent implements Agent, AutoCloseable {
     boolean isEmpty = directory.getMetadata().isEmpty();
     Segment head = isEmpty ? null : directory.findBackfillHead();
     try {
+      isSnapshotPassDue &= snapshotPass == null || !snapshotPass.hasEnded();
       if ((attempt != null && !attempt.head.equals(head))
           || (archivePass != null && (isEmpty || !Objects.equals(missingHead, head)))
           || (snapshotPass != null && (isEmpty || snapshotPass.hasEnded()))) {
@@ -163,10 +167,23 @@ final class BackfillAgent implements Agent, AutoCloseable {
       attempt = new Attempt(head);
       return;
     }
+    if (isSnapshotPassDue && snapshotPass == null) {
+      beginSnapshotPass();
+    }
     UnfetchedBlocks.Range range =
         directory.getUnfetchedBlocks().findRangeBefore(directory.getLog().getFirstBlockIndex());
     if (range != null) {
       beginArchivePass(range, null);
+    }
+  }
+
+  private void beginSnapshotPass() {
+    long endIndex = directory.findBackfilledBlockIndex();
+    isSnapshotPassDue = endIndex > 0;
+    if (isSnapshotPassDue) {
+      snapshotPass =
+          new SnapshotBackfill(
+              settings, replicaIndex, directory, networkFactory.get(), clock, endIndex);
     }
   }
 
@@ -304,14 +321,7 @@ final class BackfillAgent implements Agent, AutoCloseable {
       close();
       if (isLinked) {
         eventLog.log("the log now starts at block %d", directory.getLog().getFirstBlockIndex());
-        snapshotPass =
-            new SnapshotBackfill(
-                settings,
-                replicaIndex,
-                directory,
-                networkFactory.get(),
-                clock,
-                head.base().blockIndex());
+        beginSnapshotPass();
       }
       return 1;
     }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies the peers' snapshots among the blocks that a backfill has added, from the oldest on, so
  * that a replay of an old step need not start at the log's first block. It asks each peer once.
+ * After a restart, it continues after the last snapshot that is stored among those blocks.
  */
 final class SnapshotBackfill implements Network.Handler, LogFetcher.Listener, AutoCloseable {
   private final ConsensusSettings settings;
@@ -58,6 +59,11 @@ final class SnapshotBackfill implements Network.Handler, LogFetcher.Listener, Au
     fetcher = new LogFetcher(settings, new MessageWriter(), this);
     // A request from block 1 on gets the newest snapshot.
     nextBlockIndex = Math.max(2, directory.getLog().getFirstBlockIndex());
+    for (long blockIndex : directory.getSnapshots().listSnapshots()) {
+      if (blockIndex < endBlockIndex) {
+        nextBlockIndex = Math.max(nextBlockIndex, blockIndex + 1);
+      }
+    }
     nextRequestNanos = clock.nanoTime();
   }
 

@@ -53,6 +53,27 @@ class BackfillScenarioTest {
     }
   }
 
+  @Test
+  void copyOfTheSnapshotsAmongTheOldBlocksResumesAfterARestart() {
+    try (Scenario scenario = createLongLog(1)) {
+      ReplicaService wiped = scenario.getReplica(0);
+      wipeUntilSynced(scenario, wiped);
+      long headIndex = wiped.getLog().getFirstBlockIndex() - 1;
+      scenario.cluster.waitUntil("the backfill has ended", () -> !wiped.isBackfilling());
+      assertThat(FileNames.listNumbers(wiped.getDisk(), FileNames.SNAPSHOT_SUFFIX).getFirst())
+          .isGreaterThanOrEqualTo(headIndex);
+
+      wiped.kill();
+
+      scenario.cluster.waitUntil(
+          "a snapshot precedes the one at which the replica started",
+          () ->
+              FileNames.listNumbers(wiped.getDisk(), FileNames.SNAPSHOT_SUFFIX).getFirst()
+                  < headIndex);
+      checkWholeLogs(scenario);
+    }
+  }
+
   /** The operator waits only for the state SYNCED, and no backfill can end meanwhile. */
   @Test
   void replacingEveryDiskInTurnLosesNoOldBlock() {

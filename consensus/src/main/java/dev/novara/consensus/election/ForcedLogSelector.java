@@ -59,7 +59,8 @@ public final class ForcedLogSelector {
   /**
    * Returns the log to adopt, or null while the follower fetches it. All replicas must be present.
    *
-   * @throws NovaraException if no replica has a log, or the operator must select another step
+   * @throws NovaraException if no replica has a usable log, or the operator must select another
+   *     step
    */
   public @Nullable LogSummary pollLog(long nowNanos) {
     LogSummary current = findHighestLog();
@@ -78,6 +79,10 @@ public final class ForcedLogSelector {
         && tail.getLastBlockIndex() < finalBlockIndex
         && follower.isStalled(nowNanos)
         && follower.isNextBlockLost()) {
+      if (tail.getLastBlockIndex() == 0) {
+        throw new NovaraException(
+            "no replica has an intact snapshot or can read block 1, so even --keep-through-step 0 would leave no log: keep a copy of their directories, and restore a backup");
+      }
       stepSelector.confirmEarlyEnd(tail.getLastStep());
       repairs.abandonBlock(tail.getLastBlockIndex() + 1);
       cancel(nowNanos);

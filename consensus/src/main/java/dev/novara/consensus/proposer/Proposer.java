@@ -29,6 +29,7 @@ import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.consensus.messages.SequencerReport;
 import dev.novara.consensus.messages.SequencerReports;
 import dev.novara.consensus.session.ReplicaSession;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.BlockHeader;
@@ -461,13 +462,25 @@ public final class Proposer implements QuorumBarrier {
 
   /** Three replicas are synced by now, so they elect any sequencer without the override. */
   private void endOverride() {
-    forcedSelector = null;
-    if (lossReport != null) {
+    if (forcedSelector != null) {
       eventLog.log(
           "the election is complete, so restart this process without --accept-data-loss; %s",
-          lossReport);
+          lossReport == null ? describeUnforcedEpoch() : lossReport);
+      forcedSelector = null;
       lossReport = null;
     }
+  }
+
+  /** An earlier process can have forced an election, and ended before its report. */
+  private String describeUnforcedEpoch() {
+    int generation = Incarnations.getGeneration(epoch);
+    EpochHistory.Entry first = requireNonNull(tail.getHistory().findFirstEntry(generation));
+    String description = "epoch %d was not forced".formatted(epoch);
+    return first.equals(tail.getHistory().entries().getFirst())
+        ? description
+        : description
+            + "; the last forced election or restore was in epoch %d, and any step after step %d that was final before it is lost"
+                .formatted(first.epoch(), first.firstStep() - 1);
   }
 
   private @Nullable String findReasonToStop(Replicator current) {

@@ -61,38 +61,7 @@ class ForcedElectionTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void givesUpNoFinalBlockOnItsOwn(boolean isResponding) {
-    cluster.killSequencer(0);
-    List.of(0, 1, 2, 3).forEach(cluster::wipeReplica);
-    var survivor =
-        new MemoryStorage(MemoryCluster.TAIL_BYTES, false) {
-          @Override
-          public void onFetchRequest(
-              Connection connection,
-              long requestId,
-              long firstBlockIndex,
-              boolean isFinalOnly,
-              boolean isSnapshotPreferred) {
-            if (isResponding) {
-              onSnapshotRequest(connection, requestId);
-            }
-          }
-
-          @Override
-          public long getDamagedBlockIndex() {
-            return 1;
-          }
-
-          @Override
-          public void permitRepair(long lostBlockIndex, long sendNanos) {
-            throw new AssertionError("the survivor was asked to discard its log");
-          }
-        };
-    BlockBuffer blocks = cluster.cutPower(4).getTail().getBlocks();
-    LongStream.rangeClosed(1, 6).forEach(index -> survivor.append(blocks.getBlock(index)));
-    survivor.beginPromise(1, RestoreIds.NONE);
-    survivor.flush();
-    survivor.advanceFinalBlockIndex(6);
-    cluster.startReplica(4, survivor);
+    leaveOneUnreadableLog(isResponding);
     cluster.startForcedSequencer(0, OptionalLong.empty());
 
     if (isResponding) {
@@ -102,6 +71,14 @@ class ForcedElectionTest {
       cluster.runTimeouts(1000);
       assertThat(cluster.getProposer(0).getElectionCount()).isZero();
     }
+  }
+
+  @Test
+  void refusesToGiveUpTheFirstBlock() {
+    leaveOneUnreadableLog(true);
+    cluster.startForcedSequencer(0, OptionalLong.of(0));
+
+    assertThatThrownBy(() -> cluster.runTimeouts(200)).hasMessageContaining("restore a backup");
   }
 
   @ParameterizedTest
@@ -155,6 +132,39 @@ class ForcedElectionTest {
     cluster.runUntil(cluster.startSequencer(0)::isServing);
 
     assertThat(cluster.getFinalStep(0)).isEqualTo(5);
+  }
+
+  @Test
+  void reportsItsLastStepAfterAKillBeforeItsReport() {
+    cluster.killSequencer(0);
+    List.of(0, 1, 2).forEach(cluster::wipeReplica);
+    cluster.startForcedSequencer(0, OptionalLong.empty());
+    cluster.runUntil(() -> IntStream.range(0, 5).allMatch(cluster::isSynced));
+    cluster.killSequencer(0);
+    cluster.messages.clear();
+
+    cluster.runUntil(cluster.startForcedSequencer(0, OptionalLong.empty())::isServing);
+    cluster.runTimeouts(1);
+
+    assertThat(cluster.messages)
+        .filteredOn(message -> message.contains("the election is complete, so restart"))
+        .singleElement()
+        .asString()
+        .contains("after step 5 ");
+  }
+
+  @Test
+  void reportsThatTheOverrideWasNotNeeded() {
+    cluster.killSequencer(0);
+
+    cluster.runUntil(cluster.startForcedSequencer(0, OptionalLong.empty())::isServing);
+    cluster.runTimeouts(1);
+
+    assertThat(cluster.messages)
+        .filteredOn(message -> message.contains("the election is complete, so restart"))
+        .singleElement()
+        .asString()
+        .endsWith("was not forced");
   }
 
   @Test
@@ -232,6 +242,41 @@ class ForcedElectionTest {
                 message.startsWith("not voting in epoch 10000001")
                     && message.contains("only copy of the steps 6 to 8"));
     assertThat(forced.isServing()).isTrue();
+  }
+
+  private void leaveOneUnreadableLog(boolean isResponding) {
+    cluster.killSequencer(0);
+    List.of(0, 1, 2, 3).forEach(cluster::wipeReplica);
+    var survivor =
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, false) {
+          @Override
+          public void onFetchRequest(
+              Connection connection,
+              long requestId,
+              long firstBlockIndex,
+              boolean isFinalOnly,
+              boolean isSnapshotPreferred) {
+            if (isResponding) {
+              onSnapshotRequest(connection, requestId);
+            }
+          }
+
+          @Override
+          public long getDamagedBlockIndex() {
+            return 1;
+          }
+
+          @Override
+          public void permitRepair(long lostBlockIndex, long sendNanos) {
+            throw new AssertionError("the survivor was asked to discard its log");
+          }
+        };
+    BlockBuffer blocks = cluster.cutPower(4).getTail().getBlocks();
+    LongStream.rangeClosed(1, 6).forEach(index -> survivor.append(blocks.getBlock(index)));
+    survivor.beginPromise(1, RestoreIds.NONE);
+    survivor.flush();
+    survivor.advanceFinalBlockIndex(6);
+    cluster.startReplica(4, survivor);
   }
 
   private void leaveThreeUndecidedSteps() {

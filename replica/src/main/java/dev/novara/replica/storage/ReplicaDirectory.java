@@ -329,6 +329,16 @@ public final class ReplicaDirectory implements AutoCloseable {
         : null;
   }
 
+  /** Returns the last block that a backfill has added to the log, or 0. */
+  public long findBackfilledBlockIndex() {
+    return log.getSegments().stream()
+        .skip(1)
+        .filter(Segment::hasReservedPredecessor)
+        .mapToLong(segment -> segment.base().blockIndex())
+        .max()
+        .orElse(0);
+  }
+
   /** Starts to write the blocks from after {@code start} to {@code head}. */
   public LogPrepender beginBackfill(Segment head, LogPosition start) {
     return new LogPrepender(disk, log, settings, head, start);
@@ -380,7 +390,7 @@ public final class ReplicaDirectory implements AutoCloseable {
 
   /**
    * Lets {@link #discardDamagedBlocks} cut the log before a block that no snapshot covers, if it is
-   * unreadable.
+   * unreadable or pruned.
    */
   public void abandonBlock(long blockIndex) {
     abandonedBlockIndex = blockIndex;
@@ -408,6 +418,10 @@ public final class ReplicaDirectory implements AutoCloseable {
       skipPrunedBlocks(log.getFirstBlockIndex() - 1);
       isStartMissing = false;
     }
+    if (abandonedBlockIndex > 0) {
+      discardAbandonedBlock(abandonedBlockIndex);
+      abandonedBlockIndex = 0;
+    }
     if (isRepairPermitted && getLostStartIndex() > 0) {
       metadata.storeEmptyFlag(true);
       restartLogAfter(LogPrefix.EMPTY);
@@ -415,19 +429,11 @@ public final class ReplicaDirectory implements AutoCloseable {
       isRepairPermitted = false;
       return true;
     }
-    long blockIndex = abandonedBlockIndex;
-    if (blockIndex > 0) {
-      abandonedBlockIndex = 0;
-      isDiscardDue |=
-          blockIndex > snapshots.findNewestPrefix().position().blockIndex()
-              && log.selectDamagedBlock(blockIndex);
-    }
     isDiscardDue |= log.getDamagedBlockIndex() > log.getStoredFinalBlockIndex();
     if (!isDiscardDue && !isRepairPermitted) {
       return false;
     }
-    isDiscardUnreported |=
-        log.discardDamagedBlocks(() -> metadata.storeDamage(LogEnd.of(log.getFlushedPosition())));
+    isDiscardUnreported = isDiscardUnreported || log.discardDamagedBlocks(this::storeFormerEnd);
     if (isDiscardUnreported && isDiscardDue) {
       // Unlike in a permitted repair, no other replica is known to have the snapshot's steps.
       LogPrefix snapshot = snapshots.findNewestPrefix();
@@ -441,6 +447,24 @@ public final class ReplicaDirectory implements AutoCloseable {
     isDiscardDue = false;
     isRepairPermitted = false;
     return isDiscarded;
+  }
+
+  private void discardAbandonedBlock(long blockIndex) {
+    if (blockIndex <= snapshots.findNewestPrefix().position().blockIndex()) {
+      return;
+    }
+    if (blockIndex < log.getFirstBlockIndex()) {
+      // The whole log follows that block, and no snapshot leads to it.
+      snapshotVerifier.checkCoverage();
+      isRepairPermitted = true;
+    } else if (log.discardUnreadableBlock(blockIndex, this::storeFormerEnd)) {
+      isDiscardDue = true;
+      isDiscardUnreported = true;
+    }
+  }
+
+  private void storeFormerEnd() {
+    metadata.storeDamage(LogEnd.of(log.getFlushedPosition()));
   }
 
   /**

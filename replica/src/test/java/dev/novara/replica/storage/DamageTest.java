@@ -4,7 +4,6 @@ import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
@@ -29,6 +28,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DamageTest {
+  private static final StorageSettings LARGE_SEGMENTS =
+      new StorageSettings(1 << 20, 8 << 10, 16 << 10, 0);
+
   private final SimulatedDisk disk = BlockChain.createFormattedDisk(7);
   private final BlockChain chain = new BlockChain(7);
 
@@ -284,18 +286,88 @@ class DamageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a log can be cut only at the first defect of a segment",
-      failure = "last block")
   void abandonsABlockThatFollowsAnotherDefectOfItsSegment() {
     BlockLog log = abandonThirdBlockAfterDamageToTheFirst().getLog();
 
     assertThat(log.getFlushedBlockIndex()).as("last block").isEqualTo(2);
   }
 
+  @Test
+  void defectBeforeAnAbandonedBlockWaitsForItsRepair() {
+    ReplicaDirectory directory = abandonThirdBlockAfterDamageToTheFirst();
+
+    for (int startCount = 0; startCount < 3; startCount++) {
+      assertLogEndsAfterSecondBlock(directory);
+      disk.losePower();
+      directory = BlockChain.openDirectory(disk, LARGE_SEGMENTS);
+    }
+  }
+
+  @Test
+  void abandoningABlockContinuesAfterAFullDiskAtAnyOperation() {
+    openWithDamagedBlocks(1, 3);
+    SimulatedDisk.Image image = disk.copyImage();
+    boolean hasFailed = true;
+    for (int operationCount = 0; hasFailed; operationCount++) {
+      disk.restoreImage(image);
+      ReplicaDirectory directory = BlockChain.openDirectory(disk, LARGE_SEGMENTS);
+      directory.abandonBlock(3);
+      disk.fillAfter(operationCount);
+      try {
+        hasFailed = !directory.discardDamagedBlocks();
+        assertThat(hasFailed).isFalse();
+      } catch (DiskFullException _) {
+        disk.setFull(false);
+        assertThat(directory.discardDamagedBlocks()).isTrue();
+      }
+
+      assertLogEndsAfterSecondBlock(directory);
+    }
+  }
+
+  @Test
+  void abandoningABlockAlsoDiscardsTheUnreadableOnesBeforeIt() {
+    ReplicaDirectory directory = openWithDamagedBlocks(1, 3, 4);
+
+    directory.abandonBlock(4);
+
+    assertThat(directory.discardDamagedBlocks()).isTrue();
+    assertLogEndsAfterSecondBlock(directory);
+  }
+
+  @Test
+  void abandoningABlockBeforeAPrunedLogDiscardsItOnlyWithoutAnIntactSnapshot() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+    assertThat(directory.archiveSegments(Long.MAX_VALUE)).isPositive();
+    directory.abandonBlock(2);
+    assertThat(directory.discardDamagedBlocks()).isFalse();
+    disk.flipBit("%019d.snapshot".formatted(chain.getBlockCount()), 300);
+
+    directory.abandonBlock(2);
+
+    assertThat(directory.discardDamagedBlocks()).isTrue();
+    assertThat(directory.getLog().getFlushedPosition()).isEqualTo(LogPosition.START);
+  }
+
+  private void assertLogEndsAfterSecondBlock(ReplicaDirectory directory) {
+    assertThat(directory.discardDamagedBlocks()).isFalse();
+    assertThat(directory.getMetadata().isEmpty()).isTrue();
+    assertThat(directory.getLog().getFlushedPosition()).isEqualTo(chain.getPositions().get(1));
+    assertThat(directory.getDamagedBlockIndex()).isEqualTo(1);
+  }
+
   private ReplicaDirectory abandonThirdBlockAfterDamageToTheFirst() {
-    var settings = new StorageSettings(1 << 20, 8 << 10, 16 << 10, 0);
-    BlockLog log = BlockChain.openDirectory(disk, settings).getLog();
+    ReplicaDirectory directory = openWithDamagedBlocks(1, 3);
+    directory.abandonBlock(3);
+    directory.discardDamagedBlocks();
+    return directory;
+  }
+
+  /** The first segment has four final blocks, each on the page of its index. */
+  private ReplicaDirectory openWithDamagedBlocks(int... blockIndexes) {
+    BlockLog log = BlockChain.openDirectory(disk, LARGE_SEGMENTS).getLog();
     for (int count = 0; count < 4; count++) {
       BlockChain.appendBlock(log, chain.addBlock());
       log.flush();
@@ -303,12 +375,12 @@ class DamageTest {
     log.advanceFinalBlockIndex(Long.MAX_VALUE);
     log.sealTail();
     disk.crashProcess();
-    ReplicaDirectory directory = BlockChain.openDirectory(disk, settings);
-    List.of(1, 3)
-        .forEach(page -> disk.flipBit(listSegments().getFirst(), (page * PAGE_BYTES + 100) * 8L));
-
-    directory.abandonBlock(3);
-    directory.discardDamagedBlocks();
+    ReplicaDirectory directory = BlockChain.openDirectory(disk, LARGE_SEGMENTS);
+    for (int page : blockIndexes) {
+      disk.flipBit(listSegments().getFirst(), (page * PAGE_BYTES + 100) * 8L);
+    }
+    assertThatThrownBy(() -> BlockChain.readPositions(directory.getLog().newReader()))
+        .isInstanceOf(LogDamageException.class);
     return directory;
   }
 

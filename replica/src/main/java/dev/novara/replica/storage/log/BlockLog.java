@@ -11,11 +11,9 @@ import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.disk.Disk;
 import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.disk.DiskFullException;
-import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -355,26 +353,34 @@ public final class BlockLog {
   }
 
   /**
-   * Returns whether the block is unreadable, and if so makes it the reported damage. It returns
-   * false if the cut would also erase a readable block, which can be the last copy.
+   * If the block is unreadable, flushes, runs {@code beforeDiscard} and truncates after the last
+   * readable block of its segment before it. Earlier damage stays in the log until its repair,
+   * because the blocks after that damage can be the last copies.
    */
-  public boolean selectDamagedBlock(long blockIndex) {
-    if (isReadable(blockIndex)) {
-      return false;
+  public boolean discardUnreadableBlock(long blockIndex, Runnable beforeDiscard) {
+    runWithAppendSuspended(
+        () -> {
+          if (!isReadable(blockIndex)) {
+            LogState state = view.getState();
+            int segmentIndex = state.findSegmentOfBlock(blockIndex);
+            Segment segment = state.segments().get(segmentIndex);
+            long lastIndex = blockIndex - 1;
+            while (lastIndex > segment.base().blockIndex() && !isReadable(lastIndex)) {
+              lastIndex--;
+            }
+            LogPosition end = readPosition(segment, lastIndex);
+            beforeDiscard.run();
+            isDiscardUnreported = true;
+            discardBlocksAfter(
+                new LogPrefix(end, history),
+                end.equals(segment.base()) ? findPredecessor(state, segmentIndex) : segment,
+                true);
+          }
+        });
+    if (isDiscardUnreported) {
+      view.clearDamageAfter(getFlushedBlockIndex());
     }
-    LogState state = view.getState();
-    Segment segment = state.segments().get(state.findSegmentOfBlock(blockIndex));
-    long cutIndex = findLastIntactBlock(segment, blockIndex - 1);
-    if (LongStream.range(cutIndex + 1, blockIndex).anyMatch(this::isReadable)) {
-      System.getLogger(BlockLog.class.getName())
-          .log(
-              Level.WARNING,
-              "not giving up block %d: %s is also damaged after block %d, so the readable blocks between them would be erased"
-                  .formatted(blockIndex, segment.getFileName(), cutIndex));
-      return false;
-    }
-    view.replaceDamage(new LogView.Damage(segment, blockIndex));
-    return true;
+    return pollDiscard();
   }
 
   private boolean isReadable(long blockIndex) {
@@ -387,13 +393,8 @@ public final class BlockLog {
     }
   }
 
-  private long findLastIntactBlock(Segment segment, long maxBlockIndex) {
-    try (var reader = new SegmentReader(disk, null)) {
-      SegmentReader.Head head = reader.readHead(segment.sequence());
-      return head == null
-          ? segment.base().blockIndex()
-          : SegmentScan.readIntactBlocks(reader, head, maxBlockIndex).position().blockIndex();
-    }
+  private static @Nullable Segment findPredecessor(LogState state, int segmentIndex) {
+    return segmentIndex == 0 ? null : state.segments().get(segmentIndex - 1);
   }
 
   LogView getView() {
@@ -432,13 +433,17 @@ public final class BlockLog {
               } else {
                 discardBlocksAfter(
                     new LogPrefix(damage.segment().base(), history),
-                    segmentIndex == 0 ? null : state.segments().get(segmentIndex - 1),
+                    findPredecessor(state, segmentIndex),
                     true);
               }
             }
           });
     }
     view.clearDamage();
+    return pollDiscard();
+  }
+
+  private boolean pollDiscard() {
     boolean isDiscarded = isDiscardUnreported;
     isDiscardUnreported = false;
     return isDiscarded;

@@ -50,7 +50,7 @@ final class DamageScan {
         isAfterGap = false;
         cursor.advanceTo(block);
         history = block.isEpochStart() ? history.withEntry(block.getEpochEntry()) : history;
-      } else if (reader.skipToLaterGroup() && reader.getNextBlockIndex() <= lastBlockIndex) {
+      } else if (skipDefect(reader, lastBlockIndex)) {
         recordDamage(segment, reader.getNextBlockIndex() - 1);
         isAfterGap = reader.getNextBlockIndex() != cursor.getBlockIndex() + 1;
       } else if (isClosed) {
@@ -61,6 +61,17 @@ final class DamageScan {
       }
     }
     return true;
+  }
+
+  /**
+   * Moves to the next intact block of the same group, or else to the next group. The last group of
+   * the log can be torn, so its blocks after a defect do not count.
+   */
+  private static boolean skipDefect(SegmentReader reader, long lastBlockIndex) {
+    boolean isFlushed = lastBlockIndex != Long.MAX_VALUE || reader.findLaterGroup() != null;
+    return isFlushed
+        && (reader.skipToBlock(reader.getNextBlockIndex() + 1, lastBlockIndex)
+            || (reader.skipToLaterGroup() && reader.getNextBlockIndex() <= lastBlockIndex));
   }
 
   LogPrefix getEnd() {

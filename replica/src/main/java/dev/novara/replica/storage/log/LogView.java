@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** What the log's writer shares with its readers. No access waits for I/O or for a reader. */
+/** What the log's writer shares with its readers. No access waits for I/O. */
 public final class LogView {
   /** The first block of {@code segment} that a reader could not read. */
   record Damage(Segment segment, long blockIndex) {}
@@ -44,18 +44,29 @@ public final class LogView {
 
   /**
    * Keeps the report of the lowest block. {@code requestedIndex} is the block that the reader could
-   * not reach because of it.
+   * not reach because of it. The report is ignored if that block has left the segment meanwhile.
    */
-  void reportDamage(Damage found, long requestedIndex) {
-    highestDamagedIndex.accumulateAndGet(requestedIndex, Math::max);
-    damage.updateAndGet(old -> old == null || found.blockIndex < old.blockIndex ? found : old);
+  synchronized void reportDamage(Damage found, long requestedIndex) {
+    LogState current = getState();
+    int segmentIndex = current.findSegmentOfBlock(requestedIndex);
+    if (segmentIndex >= 0
+        && current.segments().get(segmentIndex).sequence() == found.segment.sequence()) {
+      highestDamagedIndex.accumulateAndGet(requestedIndex, Math::max);
+      damage.updateAndGet(old -> old == null || found.blockIndex < old.blockIndex ? found : old);
+    }
   }
 
-  void replaceDamage(Damage found) {
-    damage.set(found);
+  /** Keeps only the report of the lowest block, if that is at most {@code lastBlockIndex}. */
+  synchronized void clearDamageAfter(long lastBlockIndex) {
+    Damage lowest = damage.get();
+    if (lowest != null && lowest.blockIndex <= lastBlockIndex) {
+      highestDamagedIndex.set(lowest.blockIndex);
+    } else {
+      clearDamage();
+    }
   }
 
-  void clearDamage() {
+  synchronized void clearDamage() {
     damage.set(null);
     highestDamagedIndex.set(0);
   }

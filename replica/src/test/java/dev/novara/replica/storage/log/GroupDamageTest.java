@@ -202,6 +202,53 @@ class GroupDamageTest {
     assertThat(directory.getMetadata().isEmpty()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 0xA5})
+  void damageToAFinalBlockKeepsTheLaterBlocksOfItsGroupThatAreNotFinal(int fillByte) {
+    int groupPosition = getSegmentBytes();
+    int finalEnd = groupPosition + GroupHeader.BYTES;
+    for (int index = 1; index <= BLOCK_COUNT; index++) {
+      BlockChain.appendBlock(log, chain.addBlock());
+      finalEnd += index < BLOCK_COUNT ? chain.getBlock(index).getLength() : 0;
+    }
+    log.flush();
+    log.advanceFinalBlockIndex(BLOCK_COUNT - 1);
+    log.sealTail();
+
+    for (int start = groupPosition; start <= finalEnd; start += SECTOR_BYTES) {
+      boolean isFinalOnly = start + SECTOR_BYTES <= finalEnd;
+      SimulatedDisk damaged = copyWithDamage(start, start + SECTOR_BYTES, fillByte);
+      for (int startCount = 0; startCount < 2; startCount++) {
+        ReplicaDirectory recovered = BlockChain.openDirectory(damaged);
+        BlockLog recoveredLog = recovered.getLog();
+
+        assertThat(recovered.discardDamagedBlocks()).isFalse();
+        assertThat(recovered.getMetadata().isEmpty())
+            .as("empty after damage at %d", start)
+            .isNotEqualTo(isFinalOnly);
+        if (isFinalOnly) {
+          assertThat(
+                  new LogPrefix(recoveredLog.getFlushedPosition(), recoveredLog.getEpochHistory()))
+              .isEqualTo(chain.getPrefix(BLOCK_COUNT));
+        }
+        damaged.crashProcess();
+      }
+    }
+  }
+
+  @Test
+  void reportOfAReadThatPrecedesATruncationIsIgnored() {
+    for (int count = 0; count < 2; count++) {
+      BlockChain.appendBlock(log, chain.addBlock());
+    }
+    var damage = new LogView.Damage(log.getSegments().getLast(), 2);
+    log.truncate(1);
+
+    log.getView().reportDamage(damage, 2);
+
+    assertThat(directory.getDamagedBlockIndex()).isZero();
+  }
+
   private List<Long> readSkippingDamage(Disk damaged) {
     var indexes = new ArrayList<Long>();
     try (LogReader reader = ReplicaDirectory.readLog(damaged)) {
