@@ -43,6 +43,9 @@ public final class LogFollower implements Agent {
 
   private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** The replicas refuse a revoked key at once, and each attempt costs them a handshake. */
+  private static final long MIN_OPEN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** Each makes a replica replay the log. */
   private static final int MAX_BACKFILL_COUNT = 4;
 
@@ -64,6 +67,7 @@ public final class LogFollower implements Agent {
   private @Nullable FirmIndex index;
 
   private long cycleNanos;
+  private long nextOpenNanos;
   private long lastClientNanos;
   private long lastProgressNanos;
 
@@ -78,6 +82,7 @@ public final class LogFollower implements Agent {
     this.hasClients = hasClients;
     this.clock = clock;
     cycleNanos = clock.nanoTime();
+    nextOpenNanos = cycleNanos;
     selector = new ReplicaSelector(lagMonitor, cycleNanos);
   }
 
@@ -106,6 +111,9 @@ public final class LogFollower implements Agent {
       lastClientNanos = nowNanos;
     } else if (index != null && nowNanos - lastClientNanos > IDLE_TIMEOUT_NANOS) {
       onClose();
+    }
+    if (feed == null && nowNanos - nextOpenNanos < 0) {
+      return 0;
     }
     FirmFeed current = feed == null ? openFeed() : feed;
     feed = current;
@@ -143,6 +151,7 @@ public final class LogFollower implements Agent {
   }
 
   private FirmFeed openFeed() {
+    nextOpenNanos = cycleNanos + MIN_OPEN_INTERVAL_NANOS;
     var newFeed =
         new FirmFeed(
             clientFactory,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.net.ForwardingNetwork;
 import dev.novara.protocol.net.Network;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
@@ -36,6 +37,26 @@ final class IdleGatewayTest {
     receivedTypes.clear();
     runSeconds(1);
     assertThat(receivedTypes).containsExactly(FeedMessages.FINALITY);
+  }
+
+  @Test
+  void aRefusedFeedIsNotReopenedInABusyLoop() {
+    var networks = new ArrayList<Network>();
+    gateway.networkWrapper =
+        network -> {
+          networks.add(network);
+          return observeNetwork(network);
+        };
+    log.isKeyRevoked = true;
+    for (int count = 0; count < 1000; count++) {
+      log.clock.advance(TimeUnit.MILLISECONDS.toNanos(1));
+      gateway.poll(1);
+    }
+    assertThat(networks.size()).as("feeds in one second").isBetween(2, 4);
+
+    log.isKeyRevoked = false;
+    runSeconds(1);
+    assertThat(receivedTypes).contains(FeedMessages.FINALITY);
   }
 
   private void runSeconds(int seconds) {

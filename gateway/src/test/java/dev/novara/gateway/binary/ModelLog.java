@@ -6,6 +6,7 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.feed.FeedError;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRecord;
@@ -36,6 +37,8 @@ final class ModelLog {
 
   /** The steps before this one are in no archive. */
   long firstStoredStep = 1;
+
+  boolean isKeyRevoked;
 
   /** Appends a limit order of the firm, or with an {@code orderId} of 0 one of another firm. */
   long appendOrder(long orderId, long priceQuantity, int tradeCount) {
@@ -111,8 +114,10 @@ final class ModelLog {
       FeedRequest request = current.request;
       if (request == null) {
         handler.onConnected(current);
-      } else if (isPruned(request)) {
-        FeedMessages.putHeader(message, FeedMessages.ERROR, 5, request.requestId());
+      } else if (isKeyRevoked || isPruned(request)) {
+        int error =
+            FeedMessages.encodeEnum(isKeyRevoked ? FeedError.KEY_REVOKED : FeedError.PRUNED);
+        FeedMessages.putHeader(message, FeedMessages.ERROR, error, request.requestId());
         handler.onFrame(current, message, 0, FeedMessages.HEADER_BYTES);
       } else {
         sendFinality(handler, current, request);
