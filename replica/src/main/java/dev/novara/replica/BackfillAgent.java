@@ -142,6 +142,7 @@ final class BackfillAgent implements Agent, AutoCloseable {
       }
       // It counts as no work, so that the reads are spread out.
       directory.verifyNextSnapshot();
+      directory.verifyNextSegment();
       return 0;
     } catch (DiskFullException exception) {
       return postponeFetch(exception);

@@ -1,6 +1,7 @@
 package dev.novara.cli.records;
 
 import dev.novara.cli.FeedAccess;
+import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.ConfigOption;
 import dev.novara.cluster.config.Members;
@@ -12,6 +13,7 @@ import dev.novara.protocol.feed.StatusReply;
 import dev.novara.protocol.net.MemberEntry;
 import dev.novara.protocol.net.MemberList;
 import dev.novara.protocol.net.Principal;
+import dev.novara.replica.storage.archive.DamagedFilesException;
 import dev.novara.replica.storage.archive.ReplicaBackup;
 import dev.novara.replica.storage.disk.Disk;
 import dev.novara.replica.storage.disk.FileNames;
@@ -51,7 +53,32 @@ public final class BackupCommand implements Runnable {
   @Override
   public void run() {
     FileSystemDisk replica = directory.openDisk();
-    ReplicaBackup.Finality finality = queryFinality(replica);
+    ReplicaBackup.Origin origin = ReplicaBackup.readOrigin(replica);
+    int replicaIndex = origin.identity().replicaIndex();
+    ClusterConfig config = configOption.readConfig();
+    FeedAccess access = FeedAccess.load(config, Principal.ofReplica(replicaIndex), STATUS_TIMEOUT);
+    try {
+      copyReplica(replica, queryFinality(replica, origin, config, access));
+    } catch (DamagedFilesException exception) {
+      throw replica.isLocked() ? requestRepair(access, replicaIndex, exception) : exception;
+    }
+  }
+
+  /** A running replica reads a file only when it needs it, so it may not know of the damage. */
+  private static NovaraException requestRepair(
+      FeedAccess access, int replicaIndex, DamagedFilesException damage) {
+    String advice =
+        "replica%d now verifies and repairs its files, so repeat the backup later"
+            .formatted(replicaIndex);
+    try (FeedQueries queries = access.openQueries()) {
+      queries.requestSnapshot(replicaIndex, 0);
+    } catch (FeedException exception) {
+      advice = "cannot tell the replica: " + exception.getMessage();
+    }
+    return new NovaraException(damage.getMessage() + "; " + advice, damage);
+  }
+
+  private void copyReplica(FileSystemDisk replica, ReplicaBackup.Finality finality) {
     long sizeBytes = measureBytes(replica);
     // The backup reads each byte to copy it, and then to verify the copy.
     var progress =
@@ -82,12 +109,11 @@ public final class BackupCommand implements Runnable {
     };
   }
 
-  private ReplicaBackup.Finality queryFinality(FileSystemDisk replica) {
-    ReplicaBackup.Origin origin = ReplicaBackup.readOrigin(replica);
-    ClusterConfig config = configOption.readConfig();
-    FeedAccess access =
-        FeedAccess.load(
-            config, Principal.ofReplica(origin.identity().replicaIndex()), STATUS_TIMEOUT);
+  private ReplicaBackup.Finality queryFinality(
+      FileSystemDisk replica,
+      ReplicaBackup.Origin origin,
+      ClusterConfig config,
+      FeedAccess access) {
     if (access.keys().getClusterId() != origin.identity().clusterId()) {
       throw new NovaraException(
           "%s belongs to another cluster than the keys of %s"

@@ -347,7 +347,8 @@ public final class FeedQueries implements AutoCloseable {
 
   /**
    * Makes one replica start a snapshot at or after {@code minStep}, and returns the block index
-   * that {@link ReplicaStatus#snapshotBlockIndex} will reach. Only the operator may call it.
+   * that {@link ReplicaStatus#snapshotBlockIndex} will reach. It needs the operator's key, or a
+   * replica's, with which that replica also verifies its snapshots and its log.
    */
   public long requestSnapshot(int replicaIndex, long minStep) {
     return queryInOrder(

@@ -40,6 +40,10 @@ final class FirmAccess {
     return client.role() == Principal.Role.OPERATOR;
   }
 
+  boolean isReplica() {
+    return client.role() == Principal.Role.REPLICA;
+  }
+
   /** A sequencer checks the stored grants of its host before it opens their lanes. */
   boolean administersLanes() {
     return isOperator() || client.role() == Principal.Role.SEQUENCER;
@@ -48,7 +52,7 @@ final class FirmAccess {
   /** Returns false for a request that the client's role never needs. */
   boolean permitsRequest(int type) {
     return switch (client.role()) {
-      case REPLICA -> type == FeedRequest.STATUS;
+      case REPLICA -> type == FeedRequest.STATUS || type == FeedRequest.SNAPSHOT;
       case SEQUENCER ->
           type == FeedRequest.STATUS
               || type == FeedRequest.LANE_OWNERS

@@ -240,8 +240,8 @@ final class QueryService implements Agent, AutoCloseable {
                 .disableThrottling());
       }
       case FeedRequest.SNAPSHOT -> {
-        refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
-        yield diskQueries.submitQuery(new Query(0, this::requestSnapshot));
+        refuseUnless(access.isOperator() || access.isReplica(), FeedError.FORBIDDEN);
+        yield diskQueries.submitQuery(new Query(0, () -> requestSnapshot(access.isReplica())));
       }
       default -> throw new RequestRefusedException(FeedError.INVALID_REQUEST);
     };
@@ -373,7 +373,11 @@ final class QueryService implements Agent, AutoCloseable {
             true));
   }
 
-  private byte[] requestSnapshot() {
+  /** A backup, which has a replica's key, sends the request after it has read a damaged file. */
+  private byte[] requestSnapshot(boolean isDamageSuspected) {
+    if (isDamageSuspected) {
+      directory.requestVerification();
+    }
     byte[] result = new byte[Long.BYTES];
     long blockIndex = findLastSnapshotBlock();
     FeedMessages.wrapBytes(result).putLong(blockIndex);

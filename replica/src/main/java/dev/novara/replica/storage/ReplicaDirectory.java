@@ -17,6 +17,7 @@ import dev.novara.replica.storage.log.LogPrefix;
 import dev.novara.replica.storage.log.LogPrepender;
 import dev.novara.replica.storage.log.LogReader;
 import dev.novara.replica.storage.log.LogRecovery;
+import dev.novara.replica.storage.log.LogVerifier;
 import dev.novara.replica.storage.log.Segment;
 import dev.novara.replica.storage.log.SegmentChain;
 import dev.novara.replica.storage.snapshot.SnapshotStore;
@@ -44,6 +45,7 @@ public final class ReplicaDirectory implements AutoCloseable {
   private final LogArchive archive;
   private final UnfetchedBlocks unfetchedBlocks;
   private final SnapshotVerifier snapshotVerifier;
+  private final LogVerifier logVerifier;
   private volatile boolean isRepairPermitted;
   private volatile boolean isStartMissing;
 
@@ -80,6 +82,7 @@ public final class ReplicaDirectory implements AutoCloseable {
     snapshotVerifier =
         new SnapshotVerifier(
             disk, snapshots, log::getFirstBlockIndex, recoveredSnapshot.position().blockIndex());
+    logVerifier = new LogVerifier(disk, log);
     archive = new LogArchive(disk, log, snapshots);
     unfetchedBlocks = new UnfetchedBlocks(disk);
   }
@@ -223,6 +226,17 @@ public final class ReplicaDirectory implements AutoCloseable {
   /** As {@link SnapshotVerifier#verifyNextSnapshot}. */
   public boolean verifyNextSnapshot() {
     return snapshotVerifier.verifyNextSnapshot();
+  }
+
+  /** As {@link LogVerifier#verifyNextSegment}. */
+  public boolean verifyNextSegment() {
+    return logVerifier.verifyNextSegment();
+  }
+
+  /** Makes the two methods above read all snapshots and segments. Any thread may call it. */
+  public void requestVerification() {
+    snapshots.requestVerification();
+    logVerifier.requestVerification();
   }
 
   /** As {@link SnapshotVerifier#pollDamagedIndex}. */

@@ -61,6 +61,25 @@ class ApplierTest extends FeedFixture {
     }
   }
 
+  @Test
+  void requestWithAReplicaKeyMakesItVerifyAnOlderSnapshot() {
+    ScriptedReplica replica = replicas.getFirst();
+    for (int count = 0; count < 2; count++) {
+      log.addRestingOrders(1, 3);
+      applyLog();
+      long blockIndex = openQueries(Principal.OPERATOR).requestSnapshot(0, 0);
+      runUntil(() -> replica.feed.getApplier().getSnapshotPosition().blockIndex() == blockIndex);
+    }
+    List<Long> blockIndexes = replica.directory.getSnapshots().listSnapshots();
+    replica.disk.flipBit("%019d.snapshot".formatted(blockIndexes.get(1)), 8 * 200);
+
+    openQueries(Principal.ofReplica(0)).requestSnapshot(0, 0);
+
+    assertThat(replica.directory.verifyNextSnapshot()).isTrue();
+    assertThat(replica.directory.getSnapshots().listSnapshots())
+        .containsExactly(blockIndexes.getFirst());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void newestSnapshotThatAReadFindsDamagedIsWrittenAgain(boolean isPruned) {

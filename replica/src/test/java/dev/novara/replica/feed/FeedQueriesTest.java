@@ -167,7 +167,7 @@ class FeedQueriesTest extends FeedFixture {
   }
 
   @Test
-  void aReplicaKeyPermitsOnlyTheStatus() {
+  void aReplicaKeyPermitsTheStatusButNoQueryOfTheBook() {
     FeedQueries queries = openQueries(Principal.ofReplica(4));
     assertThat(queries.getStatuses().getFirst().status()).isNotNull();
     assertThatThrownBy(() -> queries.getDepth(1, 0)).hasMessageContaining("does not permit");

@@ -175,6 +175,47 @@ class DamageTest {
   }
 
   @Test
+  void requestedVerificationFindsDamageInAnyFinalBlockAndNoOther() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    BlockLog log = directory.getLog();
+    log.advanceFinalBlockIndex(Long.MAX_VALUE);
+    assertThat(directory.verifyNextSegment()).isFalse();
+    verifySegments(directory);
+    assertThat(directory.getDamagedBlockIndex()).isZero();
+
+    for (Segment segment : log.getSegments()) {
+      disk.flipBit(segment.getFileName(), 100 * 8);
+      verifySegments(directory);
+
+      assertThat(directory.getDamagedBlockIndex()).isEqualTo(segment.base().blockIndex() + 1);
+    }
+    assertThat(directory.discardDamagedBlocks()).isFalse();
+  }
+
+  @Test
+  void requestedVerificationSkipsTheSegmentsOfALaterPrune() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    directory.getLog().advanceFinalBlockIndex(Long.MAX_VALUE);
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+    directory.requestVerification();
+    assertThat(directory.verifyNextSegment()).isTrue();
+
+    assertThat(directory.archiveSegments(Long.MAX_VALUE)).isGreaterThan(1);
+    verifySegments(directory);
+
+    assertThat(directory.getDamagedBlockIndex()).isZero();
+  }
+
+  private static void verifySegments(ReplicaDirectory directory) {
+    directory.requestVerification();
+    while (directory.verifyNextSegment()) {
+      // Each call reads one segment.
+    }
+  }
+
+  @Test
   void recoveryDoesNotReadSegmentsThatSnapshotCovers() throws Exception {
     ReplicaDirectory directory = BlockChain.openDirectory(disk);
     chain.appendGroups(directory, 20);

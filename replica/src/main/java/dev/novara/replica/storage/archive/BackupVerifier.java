@@ -1,6 +1,5 @@
 package dev.novara.replica.storage.archive;
 
-import dev.novara.protocol.NovaraException;
 import dev.novara.replica.storage.DirectoryInspection;
 import dev.novara.replica.storage.DirectoryInspector;
 import dev.novara.replica.storage.ReplicaMetadata;
@@ -29,7 +28,8 @@ public final class BackupVerifier {
   static DirectoryInspection verifyFiles(Disk disk, String location) {
     DirectoryInspection inspection = DirectoryInspector.inspectLog(disk);
     if (!inspection.defects().isEmpty()) {
-      throw new NovaraException(location + " is not intact: " + inspection.defects().getFirst());
+      throw new DamagedFilesException(
+          location + " is not intact: " + inspection.defects().getFirst());
     }
     return inspection;
   }

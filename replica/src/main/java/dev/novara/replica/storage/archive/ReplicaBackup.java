@@ -105,7 +105,7 @@ public final class ReplicaBackup {
           List<Segment> segments = SegmentChain.read(replica).segments();
           String defect = BackupVerifier.findDefect(replica, segments, Long.MAX_VALUE);
           if (defect != null) {
-            throw new NovaraException(replica.getLocation() + " is not intact: " + defect);
+            throw new DamagedFilesException(replica.getLocation() + " is not intact: " + defect);
           }
           copyFiles(replica, backup);
           // It is read after the log, so that the promise covers the log's epochs.

@@ -120,6 +120,11 @@ public final class SnapshotStore {
     reportedBlockIndexes.add(blockIndex);
   }
 
+  /** Makes the {@link SnapshotVerifier} read each stored snapshot again. */
+  public void requestVerification() {
+    reportedBlockIndexes.addAll(listSnapshots());
+  }
+
   @Nullable Long pollReportedIndex() {
     return reportedBlockIndexes.pollFirst();
   }
