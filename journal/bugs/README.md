@@ -48,6 +48,9 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A forced election did not wait for the surviving disks](forced-election-skips-surviving-disks.md)
 - [A forced election gave up its epoch while the empty replicas caught up](forced-election-times-out-during-catch-up.md)
 - [A read stall made a forced election truncate the surviving logs](forced-election-truncates-after-read-stall.md)
+- [`--keep-through-step` erased readable steps before its step](forced-election-cuts-at-earlier-damage.md)
+- [A forced election looped if no pruned log had an intact snapshot](forced-election-loops-without-snapshots.md)
+- [A forced sequencer that was killed before its report never named the last step](restarted-forced-sequencer-reports-no-loss.md)
 - [A handover revoked a long order](handover-revokes-long-order.md)
 - [A killed replica could lose its host record](host-record-torn-by-kill.md)
 - [With a long election timeout, a reader of a stalled replica stayed current for seconds](idle-replica-detects-lag-late.md)
@@ -197,6 +200,9 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A backfilled replica had no snapshot among its old steps](backfilled-replica-lacks-snapshots.md)
 - [Release 0.6.0 called an intact snapshot of version 2 invalid](old-release-calls-snapshot-invalid.md)
 - [A running replica neither repaired nor reported a snapshot that it had found damaged](detected-snapshot-damage-stays.md)
+- [`backup` found a damaged file, and the replica did not repair it](backup-does-not-report-damage.md)
+- [Damage in a final block emptied a replica if its flush group ended with a block that was not final](final-damage-in-a-mixed-group-empties-replica.md)
+- [A restart ended the copy of the snapshots among backfilled blocks](snapshot-backfill-does-not-resume.md)
 
 ## Feed
 
@@ -357,6 +363,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 
 ## Gateways and network trading
 
+- [A gateway reopened a refused feed in a busy loop](refused-feed-reopens-in-a-loop.md)
 - [A Logon that the firm had abandoned lost its fills](abandoned-logon-loses-fills.md)
 - [After a change of the replicas' addresses, a gateway sent no reports, and `status` was healthy](address-change-strands-gateway.md)
 - [A BusinessMessageReject of a firm was answered with another](business-reject-loop.md)
@@ -543,7 +550,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [One disk's restore id made the other four replicas empty](old-restore-id-empties-replicas.md)
 - [`--accept-data-loss` had no effect on a safe quorum that could not read a block](unreadable-block-defeats-override.md)
 - [One quiet firm withheld the BUSY answers of busy firms](quiet-firm-withholds-answers.md)
-- [`--keep-through-step` erased readable steps before its step (open)](forced-election-cuts-at-earlier-damage.md)
 - [A stopped host's old decision canceled a connected client's orders](stopped-host-repeats-due-cancel.md)
 - [A second standby disturbed the first one's election](second-standby-disturbs-election.md)
 
