@@ -6,6 +6,7 @@ import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
 import dev.novara.protocol.ingress.IngressShards;
 import dev.novara.protocol.ingress.IngressTiming;
+import dev.novara.protocol.ingress.InputAge;
 import dev.novara.protocol.ingress.UnbindCause;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
@@ -61,9 +62,40 @@ final class GatewayService extends Service {
 
   record Finality(long finalStep) implements Notice {}
 
+  /** A socket's input, whose kernel records the arrival of data also during a pause. */
+  static final class CommandQueue implements InputAge {
+    private final Queue<Command> queue = new ArrayDeque<>();
+    private final Scheduler scheduler;
+    private long arrivalNanos;
+
+    private CommandQueue(Scheduler scheduler) {
+      this.scheduler = scheduler;
+    }
+
+    void add(Command command) {
+      queue.add(command);
+      if (!(command instanceof Close)) {
+        arrivalNanos = scheduler.getNowNanos();
+      }
+    }
+
+    @Nullable Command poll() {
+      return queue.poll();
+    }
+
+    int size() {
+      return queue.size();
+    }
+
+    @Override
+    public long measureNanos() {
+      return scheduler.getNowNanos() - arrivalNanos;
+    }
+  }
+
   /** A connection of one firm's client. A paused gateway leaves its commands in the queue. */
   static final class Connection implements IngressSession.Listener {
-    final Queue<Command> commands = new ArrayDeque<>();
+    final CommandQueue commands;
     final Queue<Notice> notices = new ArrayDeque<>();
     private final int firm;
     private @Nullable IngressSession session;
@@ -73,8 +105,9 @@ final class GatewayService extends Service {
 
     private long timeoutNanos;
 
-    private Connection(int firm) {
+    private Connection(int firm, Scheduler scheduler) {
       this.firm = firm;
+      commands = new CommandQueue(scheduler);
     }
 
     @Override
@@ -152,7 +185,7 @@ final class GatewayService extends Service {
 
   /** A connection to a gateway that does not run stays silent. */
   Connection connect(int firm) {
-    var connection = new Connection(firm);
+    var connection = new Connection(firm, environment.scheduler());
     if (isReady()) {
       connections.get(shards.findShard(firm)).add(connection);
     }
@@ -243,7 +276,7 @@ final class GatewayService extends Service {
       default -> {}
     }
     if (connection.timeoutNanos > 0) {
-      endpoint.markLive(connection.firm, connection.timeoutNanos);
+      endpoint.markLive(connection.firm, connection.timeoutNanos, connection.commands);
     }
     return true;
   }

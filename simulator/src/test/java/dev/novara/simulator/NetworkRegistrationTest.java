@@ -113,7 +113,6 @@ class NetworkRegistrationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a message does not state the time of its poll", failure = "is canceled")
   void clientThatKeepsPollingDuringTwoLongPausesOfItsOnlyGatewayKeepsItsOrders() {
     Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
 
@@ -125,6 +124,18 @@ class NetworkRegistrationTest {
     }
 
     assertThat(isCanceled()).as("is canceled").isFalse();
+  }
+
+  @Test
+  void cancelOfAClientThatEndsDuringAPauseOfItsOnlyGatewayFollowsItsLastPoll() {
+    Connection connection = bindClient(firstGateway, 1, TIMEOUT_NANOS);
+    firstGateway.setPaused(true);
+    pollFor(TIMEOUT_NANOS * 3 / 10, TIMEOUT_NANOS, connection);
+
+    cluster.runFor(TIMEOUT_NANOS * 4 / 10);
+    firstGateway.setPaused(false);
+
+    assertCancelFollowsTimeout(TIMEOUT_NANOS);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.novara.gateway.log.ReplicaLagMonitor;
 import dev.novara.gateway.log.ReplicaQueries;
 import dev.novara.gateway.transport.SharedFiles;
 import dev.novara.gateway.transport.TlsFiles;
+import dev.novara.platform.file.SocketInputAge;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
@@ -107,6 +108,7 @@ public final class BinaryGateway implements AutoCloseable {
     var health =
         new GatewayHealth(
             counters, TlsFiles.readExpiry(files.certificateFile()), SystemEpochClock.INSTANCE);
+    SocketInputAge.linkDowncall();
     List<ShardAgent> agents = new ArrayList<>();
     for (int shard = 0; shard < shards.shardCount(); shard++) {
       var network = new TcpNetwork(credentials, TcpSettings.INGRESS);

@@ -15,6 +15,7 @@ import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
 import dev.novara.protocol.ingress.IngressTiming;
+import dev.novara.protocol.ingress.InputAge;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,8 @@ final class BinarySession {
 
   /** When the thread received the oldest unsent notice. */
   long noticeNanos;
+
+  InputAge inputAge = InputAge.UNKNOWN;
 
   private final ByteStream stream;
   private final MessageReader reader;
@@ -147,7 +150,7 @@ final class BinarySession {
   private void reportLiveness(long nowNanos) {
     if (disconnectTimeoutNanos > 0 && closeReason == null) {
       lastLivenessNanos = nowNanos;
-      venue.markLive(firm, disconnectTimeoutNanos);
+      venue.markLive(firm, disconnectTimeoutNanos, inputAge);
     }
   }
 

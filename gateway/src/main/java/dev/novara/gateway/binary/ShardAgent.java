@@ -9,15 +9,18 @@ import dev.novara.gateway.link.TaskQueue;
 import dev.novara.gateway.log.LogFollower;
 import dev.novara.gateway.log.Replay;
 import dev.novara.gateway.log.ReplicaQueries;
+import dev.novara.platform.file.SocketInputAge;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.ingress.IngressEndpoint;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
 import dev.novara.protocol.ingress.IngressTiming;
+import dev.novara.protocol.ingress.InputAge;
 import dev.novara.protocol.net.TcpNetwork;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -165,8 +168,8 @@ final class ShardAgent implements Agent, Venue {
   }
 
   @Override
-  public void markLive(int firm, long timeoutNanos) {
-    endpoint.markLive(firm, timeoutNanos);
+  public void markLive(int firm, long timeoutNanos, InputAge inputAge) {
+    endpoint.markLive(firm, timeoutNanos, inputAge);
   }
 
   @Override
@@ -326,6 +329,7 @@ final class ShardAgent implements Agent, Venue {
       this.session = session;
       this.login = login;
       key = login.stream.register(network.getSelector(), this);
+      session.inputAge = new SocketInputAge((SocketChannel) key.channel());
     }
 
     @Override

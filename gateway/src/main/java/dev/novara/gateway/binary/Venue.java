@@ -4,6 +4,7 @@ import dev.novara.gateway.log.Replay;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.ingress.IngressEndpoint;
 import dev.novara.protocol.ingress.IngressSession;
+import dev.novara.protocol.ingress.InputAge;
 import java.util.concurrent.CompletableFuture;
 
 /** What a {@link BinarySession} needs from the sequencers and the replicas. */
@@ -15,8 +16,8 @@ interface Venue {
   IngressSession bind(
       int firm, long clientId, long challenge, long timeoutNanos, IngressSession.Listener listener);
 
-  /** See {@link IngressEndpoint#markLive}. */
-  void markLive(int firm, long timeoutNanos);
+  /** See {@link IngressEndpoint#markLive(int, long, InputAge)}. */
+  void markLive(int firm, long timeoutNanos, InputAge inputAge);
 
   void startReplay(Replay replay);
 

@@ -11,6 +11,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
+import dev.novara.protocol.ingress.InputAge;
 import dev.novara.protocol.net.Network;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -124,7 +125,7 @@ final class SimulatedGateway implements Venue {
   }
 
   @Override
-  public void markLive(int firm, long timeoutNanos) {
+  public void markLive(int firm, long timeoutNanos, InputAge inputAge) {
     liveMarkCount++;
   }
 

@@ -1,4 +1,4 @@
-/** Linux calls on files and mappings that the JDK does not offer. */
+/** Linux calls on files, sockets and mappings that the JDK does not offer. */
 @NullMarked
 package dev.novara.platform.file;
 

@@ -221,8 +221,13 @@ public final class IngressEndpoint {
    * Records a message of a client that has named {@code firm} with {@code timeoutNanos}. It counts
    * only for a registration with that timeout.
    */
+  public void markLive(int firm, long timeoutNanos, InputAge inputAge) {
+    liveness.markLive(firm, timeoutNanos, inputAge, clock.nanoTime(), pollSender);
+  }
+
+  /** As {@link #markLive(int, long, InputAge)}, with an unknown age. */
   public void markLive(int firm, long timeoutNanos) {
-    liveness.markLive(firm, timeoutNanos, clock.nanoTime());
+    markLive(firm, timeoutNanos, InputAge.UNKNOWN);
   }
 
   private void updateHighestEpoch() {
@@ -291,12 +296,7 @@ public final class IngressEndpoint {
       liveFirms.set(firm);
     }
     for (int index = 0; index < links.size(); index++) {
-      Link link = links.get(index);
-      if (!link.isFirstVersion) {
-        link.writer
-            .beginRecords(IngressMessages.POLLS, 0, timeoutNanos, Long.BYTES)
-            .putWord(IngressMessages.packPoll(firm, silentNanos));
-      }
+      links.get(index).sendPoll(firm, timeoutNanos, silentNanos);
     }
   }
 
@@ -305,6 +305,8 @@ public final class IngressEndpoint {
     public void onConnected(Connection connection) {
       links.add(new Link(connection));
       reservations.values().forEach(links.getLast()::sendReservation);
+      // The reports since the previous link's timeout have not reached this sequencer.
+      liveness.repeatPolls(clock.nanoTime(), links.getLast()::sendPoll);
     }
 
     @Override
@@ -392,6 +394,14 @@ public final class IngressEndpoint {
             .putWord(session.clientId)
             .putWord(session.boundToken)
             .putWord(session.fenceStep);
+      }
+    }
+
+    void sendPoll(int firm, long timeoutNanos, long silentNanos) {
+      if (!isFirstVersion) {
+        writer
+            .beginRecords(IngressMessages.POLLS, 0, timeoutNanos, Long.BYTES)
+            .putWord(IngressMessages.packPoll(firm, silentNanos));
       }
     }
 
@@ -593,7 +603,7 @@ public final class IngressEndpoint {
           link.sessions.remove(id);
         }
         if (challenge != 0) {
-          liveness.recordChallenge(firm, challenge, clock.nanoTime());
+          liveness.recordChallenge(challenge, clock.nanoTime());
         }
         listener.onUnbound(cause, challenge);
       }

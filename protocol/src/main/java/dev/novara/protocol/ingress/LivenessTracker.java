@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** Records for one gateway thread when each firm's clients have polled, and with which timeout. */
 final class LivenessTracker {
@@ -14,6 +14,9 @@ final class LivenessTracker {
 
   /** A longer gap between two cycles is a pause. The input of a pause is read within this time. */
   private static final int PAUSE_INTERVALS = 2;
+
+  /** The sequencers' relay would shorten a longer silence. */
+  private static final int MAX_RETAINED_INTERVALS = 60_000;
 
   @FunctionalInterface
   interface PollConsumer {
@@ -27,9 +30,15 @@ final class LivenessTracker {
     /** The latest time at which the client can have polled without sending another message. */
     long endNanos;
 
+    boolean isReportDue;
+
     Mark(long timeoutNanos, long endNanos) {
       this.timeoutNanos = timeoutNanos;
       this.endNanos = endNanos;
+    }
+
+    void report(int firm, long nowNanos, PollConsumer consumer) {
+      consumer.accept(firm, timeoutNanos, Math.max(0, nowNanos - endNanos));
     }
   }
 
@@ -37,8 +46,8 @@ final class LivenessTracker {
   private final Int2ObjectHashMap<List<Mark>> marksByFirm = new Int2ObjectHashMap<>();
   private final BitSet markedFirms = new BitSet(Limits.MAX_FIRMS);
 
-  /** By firm: the last challenge that this thread has passed on since its last pause. */
-  private final Long2LongHashMap challengesByFirm = new Long2LongHashMap(0);
+  /** The challenges that this thread has passed on during the backlog of its last pause. */
+  private final LongHashSet challenges = new LongHashSet();
 
   /** The firms that have answered such a challenge, and whose input is therefore not old. */
   private final BitSet currentFirms = new BitSet(Limits.MAX_FIRMS);
@@ -59,7 +68,7 @@ final class LivenessTracker {
     long gapNanos = nowNanos - cycleNanos;
     backlogNanos = Math.max(0, backlogNanos - Math.min(gapNanos, intervalNanos));
     if (gapNanos > PAUSE_INTERVALS * intervalNanos) {
-      challengesByFirm.clear();
+      challenges.clear();
       currentFirms.clear();
       if (backlogNanos == 0) {
         pauseStartNanos = cycleNanos;
@@ -69,41 +78,44 @@ final class LivenessTracker {
     cycleNanos = nowNanos;
   }
 
-  /** Records a challenge that goes to a client of {@code firm}. It must not be 0. */
-  void recordChallenge(int firm, long challenge, long nowNanos) {
+  /** Records a challenge that goes to a client. Several clients of a firm can each have one. */
+  void recordChallenge(long challenge, long nowNanos) {
     recordCycle(nowNanos);
-    challengesByFirm.put(firm, challenge);
+    if (backlogNanos > 0) {
+      challenges.add(challenge);
+    }
   }
 
   /** Records a bind. Its registration is new, so polls from before a pause would not sustain it. */
   void recordBind(int firm, long challenge, long nowNanos) {
     recordCycle(nowNanos);
-    if (challenge != 0 && challengesByFirm.get(firm) == challenge) {
+    if (challenges.contains(challenge)) {
       currentFirms.set(firm);
     }
   }
 
-  /** Records a message. One that may have waited during a pause counts from that pause's start. */
-  void markLive(int firm, long timeoutNanos, long nowNanos) {
+  /**
+   * Records a message. One that may have waited during a pause counts from its arrival, or from
+   * that pause's start if {@code inputAge} is unknown. The firm's first such message also goes to
+   * {@code consumer} at once, because the next pause can precede the next report.
+   */
+  void markLive(
+      int firm, long timeoutNanos, InputAge inputAge, long nowNanos, PollConsumer consumer) {
     recordCycle(nowNanos);
-    long messageNanos =
-        backlogNanos == 0 || currentFirms.get(firm)
-            ? nowNanos
-            : pauseStartNanos + PAUSE_INTERVALS * intervalNanos - backlogNanos;
-    long endNanos = messageNanos + timeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT;
+    long ageNanos = 0;
+    if (backlogNanos > 0 && !currentFirms.get(firm)) {
+      long earliestNanos = pauseStartNanos + PAUSE_INTERVALS * intervalNanos - backlogNanos;
+      ageNanos = Math.min(nowNanos - earliestNanos, inputAge.measureNanos());
+    }
+    long endNanos = nowNanos - ageNanos + timeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT;
 
-    markedFirms.set(firm);
-    List<Mark> marks = marksByFirm.computeIfAbsent(firm, (int _) -> new ArrayList<>());
-    for (int index = 0; index < marks.size(); index++) {
-      if (marks.get(index).timeoutNanos == timeoutNanos) {
-        marks.get(index).endNanos = endNanos;
-        return;
-      }
+    Mark mark = getOrCreateMark(firm, timeoutNanos, endNanos);
+    // Another connection of the firm can have newer input.
+    mark.endNanos += Math.max(0, endNanos - mark.endNanos);
+    if (backlogNanos > 0 && !mark.isReportDue) {
+      mark.report(firm, nowNanos, consumer);
     }
-    if (marks.size() == MAX_TIMEOUTS_PER_FIRM) {
-      marks.removeFirst();
-    }
-    marks.add(new Mark(timeoutNanos, endNanos));
+    mark.isReportDue = true;
   }
 
   /** Passes on each firm and timeout whose client can have polled since the last call. */
@@ -112,12 +124,50 @@ final class LivenessTracker {
       List<Mark> marks = marksByFirm.get(firm);
       for (int index = marks.size() - 1; index >= 0; index--) {
         Mark mark = marks.get(index);
-        consumer.accept(firm, mark.timeoutNanos, Math.max(0, nowNanos - mark.endNanos));
-        if (nowNanos - mark.endNanos >= 0) {
+        if (mark.isReportDue) {
+          mark.report(firm, nowNanos, consumer);
+          mark.isReportDue = nowNanos - mark.endNanos < 0;
+        } else if (isExpired(mark, nowNanos)) {
           marks.remove(index);
         }
       }
       markedFirms.set(firm, !marks.isEmpty());
     }
+  }
+
+  /** Passes on each last poll that is within its timeout, also if it was reported before. */
+  void repeatPolls(long nowNanos, PollConsumer consumer) {
+    for (int firm = -1; (firm = markedFirms.nextSetBit(firm + 1)) >= 0; ) {
+      for (Mark mark : marksByFirm.get(firm)) {
+        if (!isExpired(mark, nowNanos)) {
+          mark.report(firm, nowNanos, consumer);
+        }
+      }
+    }
+  }
+
+  private boolean isExpired(Mark mark, long nowNanos) {
+    return nowNanos - mark.endNanos
+        > Math.min(mark.timeoutNanos, MAX_RETAINED_INTERVALS * intervalNanos);
+  }
+
+  private Mark getOrCreateMark(int firm, long timeoutNanos, long endNanos) {
+    markedFirms.set(firm);
+    List<Mark> marks = marksByFirm.computeIfAbsent(firm, (int _) -> new ArrayList<>());
+    int oldestIndex = 0;
+    for (int index = 0; index < marks.size(); index++) {
+      Mark mark = marks.get(index);
+      if (mark.timeoutNanos == timeoutNanos) {
+        return mark;
+      }
+      if (mark.endNanos - marks.get(oldestIndex).endNanos < 0) {
+        oldestIndex = index;
+      }
+    }
+    if (marks.size() == MAX_TIMEOUTS_PER_FIRM) {
+      marks.remove(oldestIndex);
+    }
+    marks.add(new Mark(timeoutNanos, endNanos));
+    return marks.getLast();
   }
 }

@@ -18,7 +18,7 @@ class LivenessTrackerTest {
 
   @Test
   void aFirmThatBindsJustAfterAPauseIsNotSilent() {
-    tracker.recordChallenge(FIRM, CHALLENGE, PAUSE_NANOS);
+    tracker.recordChallenge(CHALLENGE, PAUSE_NANOS);
     tracker.recordBind(FIRM, CHALLENGE, PAUSE_NANOS + 1);
 
     assertThat(reportSilentNanos(PAUSE_NANOS + 2)).isZero();
@@ -26,7 +26,7 @@ class LivenessTrackerTest {
 
   @Test
   void aBindThatWaitedDuringThePauseProvesNoPoll() {
-    tracker.recordChallenge(FIRM, CHALLENGE, 0);
+    tracker.recordChallenge(CHALLENGE, 0);
     tracker.recordBind(FIRM, CHALLENGE, PAUSE_NANOS);
 
     assertThat(reportSilentNanos(PAUSE_NANOS)).isGreaterThan(PAUSE_NANOS - TIMEOUT_NANOS);
@@ -34,16 +34,73 @@ class LivenessTrackerTest {
 
   @Test
   void aBindBeforeThePauseProvesNoPoll() {
-    tracker.recordChallenge(FIRM, CHALLENGE, 0);
+    tracker.recordChallenge(CHALLENGE, 0);
     tracker.recordBind(FIRM, CHALLENGE, 0);
 
     assertThat(reportSilentNanos(PAUSE_NANOS)).isGreaterThan(PAUSE_NANOS - TIMEOUT_NANOS);
   }
 
+  @Test
+  void aChallengeForASecondClientKeepsTheFirstOneValid() {
+    tracker.recordChallenge(CHALLENGE, PAUSE_NANOS);
+    tracker.recordChallenge(CHALLENGE + 1, PAUSE_NANOS);
+    tracker.recordBind(FIRM, CHALLENGE, PAUSE_NANOS + 1);
+
+    assertThat(reportSilentNanos(PAUSE_NANOS + 2)).isZero();
+  }
+
+  @Test
+  void aMessageOfThePauseCountsFromItsArrivalAndIsReportedAtOnce() {
+    List<Long> silences = new ArrayList<>();
+
+    for (int count = 0; count < 2; count++) {
+      tracker.markLive(
+          FIRM,
+          TIMEOUT_NANOS,
+          () -> INTERVAL_NANOS,
+          PAUSE_NANOS,
+          (_, _, silentNanos) -> silences.add(silentNanos));
+    }
+
+    assertThat(silences)
+        .containsExactly(INTERVAL_NANOS - TIMEOUT_NANOS / IngressTiming.HEARTBEATS_PER_TIMEOUT);
+  }
+
+  @Test
+  void olderInputOfAnotherConnectionDoesNotReplaceAPoll() {
+    tracker.markLive(FIRM, TIMEOUT_NANOS, () -> 0, PAUSE_NANOS, (_, _, _) -> {});
+
+    assertThat(reportSilentNanos(PAUSE_NANOS)).isZero();
+  }
+
+  @Test
+  void measuresNoInputAgeWithoutAPause() {
+    InputAge failingAge =
+        () -> {
+          throw new AssertionError("the age was measured");
+        };
+    tracker.markLive(FIRM, TIMEOUT_NANOS, failingAge, INTERVAL_NANOS, (_, _, _) -> {});
+
+    assertThat(reportSilentNanos(INTERVAL_NANOS)).isZero();
+  }
+
+  @Test
+  void repeatsAReportedPollUntilItsTimeoutHasPassed() {
+    long endNanos = TIMEOUT_NANOS / IngressTiming.HEARTBEATS_PER_TIMEOUT;
+    List<Long> silences = new ArrayList<>();
+    reportSilentNanos(0);
+    tracker.reportPolls(INTERVAL_NANOS, (_, _, _) -> {});
+
+    tracker.repeatPolls(endNanos + TIMEOUT_NANOS, (_, _, nanos) -> silences.add(nanos));
+    tracker.repeatPolls(endNanos + TIMEOUT_NANOS + 1, (_, _, nanos) -> silences.add(nanos));
+
+    assertThat(silences).containsExactly(TIMEOUT_NANOS);
+  }
+
   /** Reads a message of the firm, and returns the silence that a report then names. */
   private long reportSilentNanos(long nowNanos) {
     List<Long> silences = new ArrayList<>();
-    tracker.markLive(FIRM, TIMEOUT_NANOS, nowNanos);
+    tracker.markLive(FIRM, TIMEOUT_NANOS, InputAge.UNKNOWN, nowNanos, (_, _, _) -> {});
     tracker.reportPolls(nowNanos, (_, _, silentNanos) -> silences.add(silentNanos));
     return silences.getFirst();
   }
