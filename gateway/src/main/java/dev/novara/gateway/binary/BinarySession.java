@@ -250,8 +250,7 @@ final class BinarySession {
     endBinding();
     if (cause == UnboundCause.REQUESTED
         || cause == UnboundCause.REPLACED
-        || cause == UnboundCause.FIRM_IN_USE
-        || cause == UnboundCause.TIMED_OUT) {
+        || cause == UnboundCause.FIRM_IN_USE) {
       endReservation();
     }
     output.appendUnbound(cause, challenge);
@@ -265,6 +264,13 @@ final class BinarySession {
       writeOutput();
       close(reason);
     }
+  }
+
+  /** The reservation ends only with the links, so that the client gets the rebind timeout. */
+  void logOutForStop() {
+    endBinding();
+    reservationCloser = null;
+    logOut(false, "the gateway is stopping");
   }
 
   private void handleMessage(long nowNanos) throws ProtocolException {

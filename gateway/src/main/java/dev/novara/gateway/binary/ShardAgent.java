@@ -147,7 +147,7 @@ final class ShardAgent implements Agent, Venue {
 
   @Override
   public void onClose() {
-    members.keySet().forEach(session -> session.logOut(false, "the gateway is stopping"));
+    members.keySet().forEach(BinarySession::logOutForStop);
     endpoint.poll(0);
     network.close();
   }

@@ -191,7 +191,7 @@ final class BinarySimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"EPOCH_ENDED", "LINK_LOST", "NO_SEQUENCER", "EVENTS_LOST"})
+  @EnumSource(names = {"EPOCH_ENDED", "LINK_LOST", "NO_SEQUENCER", "EVENTS_LOST", "TIMED_OUT"})
   void aClientKeepsItsReservationDuringAnOutageUntilItCloses(UnbindCause cause) {
     startOutage(cause);
     runTicks(30 * TICKS_PER_BOUND);
@@ -201,6 +201,17 @@ final class BinarySimulationTest {
     subject.pauseTicks[2] = Integer.MAX_VALUE;
     runTicks(TICKS_PER_BOUND);
     assertThat(subject.sequencer.hasReservation()).isFalse();
+  }
+
+  @Test
+  void aGatewayThatStopsEndsNoReservation() {
+    subject.runUntilSettled();
+    BinarySession session = subject.gateways[subject.client.getGatewayIndex()].sessions.getFirst();
+
+    session.logOutForStop();
+
+    assertThat(session.getCloseReason()).isEqualTo("the gateway is stopping");
+    assertThat(subject.sequencer.hasReservation()).isTrue();
   }
 
   @Test
