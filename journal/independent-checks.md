@@ -270,3 +270,11 @@ One of these testers read the changes to existing tests. It found no changed see
 - `FeedCommandsTest` accepts any count of archived segments.
 - The audit starts its faults only after the C client's first result, so none hits its first connection.
 - `LaneMonitorTest` has no case of a stall with a monitor that samples 1 ms late.
+
+## The stale cache, beside a gateway that queries every replica
+
+The script for [a Logon at a gateway with a stale cache](bugs/stale-cache-drops-disconnect-cancel.md) pauses the replicas that feed the gateway. It took each replica that sent bytes to the idle gateway for such a feed.
+A gateway now asks all five for their status, so the script missed its precondition of one or two.
+
+An adapted copy counts the data segments of each connection for 0.5 s, and selects the replicas that send at least two more than they receive. A status has one answer for each request, and a feed sent 8 to 10 segments for 2 or 3.
+The faults and the check are unchanged. The copy showed the bug on release 0.6.0 in its first attempt, and held in all five attempts on `c47fdbcd`.

@@ -13,7 +13,8 @@ A gateway reported one bit for each firm. The sequencer applied it to the curren
 | | The timeout | Chosen. Each client that names the firm with the logged timeout counts, as on a lane. |
 | When was the poll? | Ignore the input that follows a pause until the socket is empty | Under overload a socket is never empty, and a polling client would be canceled. |
 | | The gateway's clock in each report | A clock that stops with its virtual machine would make all later polls look old. |
-| | For two report intervals after a pause, count a message from the pause's start | Chosen. The error is at most one pause, also if pauses repeat. |
+| | For two report intervals after a pause, count a message from the pause's start | Chosen first. But [pauses added up](bugs/gateway-pauses-add-up.md) if no message arrived between them. |
+| | In those intervals, ask the kernel when the socket last received data | Chosen. |
 
 The relay between the sequencers has the silence in whole intervals. Rounded down, one of 16 drawn runs of `NetworkRegistrationTest` was 1.1 ms later than documented, so the relay rounds to the nearest.
 

@@ -536,6 +536,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Unconfirmed keys raised no alert](unconfirmed-keys-raise-no-alert.md)
 - [An outage ended the recovery of an imported firm](outage-ends-recovery-of-imported-firm.md)
 - [Input that waited in an overloaded gateway counted as the client's silence](unread-input-counts-as-silence.md)
+- [The pauses of a client's only gateway added up to its timeout](gateway-pauses-add-up.md)
 - [A detached lane showed only on its sequencer's host](detached-lane-shows-on-one-host.md)
 - [A failed write to the former gateway closed the connection to the next](failed-write-closes-next-gateway.md)
 - [A standby without a gateway raised no alert](standby-without-gateway-raises-no-alert.md)

@@ -14,5 +14,16 @@
 - **Cause:** A silent gateway frees its firms after 25 ms, and a closed link at once. A cut-off gateway tells its client only after 100 ms.
 - **Fix:** For the *rebind timeout* after that gateway's last message, the sequencer refuses other binary clients. That is the leader timeout and the time for a challenge, by default 1.1 s. A FIX Logon is not delayed.
 - **Cost:** If the first client was lost together with its gateway, its successor binds up to 1.1 s later.
-- **Still open:** A connection that closes ends its reservation, also at a gateway's SIGTERM, and so does a cancel on disconnect. The other gateway would have to reserve the firm, but a heartbeat names no client. That was not tried.
 - **Test:** `NetworkRegistrationTest.clientKeepsItsFirmWhileItMovesFromAFailedGateway`.
+
+## After a gateway's stop, or a cancel on disconnect
+
+- **Found by:** a model, during the previous fix.
+- **Symptom:** A waiting client got the firm when the first one's gateway got SIGTERM, or when the first one stalled beyond its timeout.
+- **Cause:** A stopping gateway ended each reservation as if its client had left. `TIMED_OUT` ended it although the connection was open.
+- **Fix:** A stopping gateway leaves its reservations to the close of its links, which starts the rebind timeout. `TIMED_OUT` keeps the reservation.
+- **Cost:** If the first client's host is lost, its successor now waits for the idle timeout of 10 s, as it does without cancel on disconnect and as the manual states. It had waited only for the cancel.
+- **Test:** `BinarySimulationTest.aGatewayThatStopsEndsNoReservation`, and `aClientKeepsItsReservationDuringAnOutageUntilItCloses` with `TIMED_OUT`. Both failed before the fix. Both cases showed on real processes before it, and not after it.
+- **Still open:** A gateway cannot tell a connection that a proxy has closed from one whose client has exited. A rebind timeout after each close would delay each restart of a program by 1.1 s.
+  The other gateway would have to reserve the firm, but a heartbeat names no client, so that needs a change of both protocols.
+  By reading, the Unbind with which a client leaves a slow gateway also frees the firm until that client's bind at the next one.

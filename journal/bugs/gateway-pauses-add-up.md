@@ -1,0 +1,16 @@
+# The pauses of a client's only gateway added up to its timeout
+
+- **Found by:** a model, during the fix for [unread input](unread-input-counts-as-silence.md). The [fix for a resumed gateway](resumed-gateway-delays-cancel.md) had caused it.
+- **Symptom:** A polling client with a timeout of 4 s lost its orders when its only gateway had pauses of 3 s with 40 ms between them. A client that was killed 1.5 s into such a pause was canceled after 3.0 s.
+- **Causes:**
+  - A message that had waited during a pause counted from the start of that pause, because the gateway did not know when it had arrived.
+  - The gateway reported it only in its next report interval.
+  - After a long pause the sequencers have closed their links, and a report without a link was lost.
+- **Fix:** For two report intervals after a pause, the gateway reads the socket's `tcpi_last_data_recv`, which the kernel records during the pause too. It sends that poll at once, and repeats each firm's last poll on a new link.
+  A firm's newest poll now wins over the older input of another connection.
+- **Rejected:** A time in each heartbeat. It changes the protocol, needs heartbeats between requests and an estimate of the client's clock, and helps no client of release 0.6.0.
+- **Cost:** One system call for each read in those two intervals, and none otherwise. The kernel counts in ticks, so the gateway subtracts 10 ms from the age, and a cancel can be up to 20 ms later.
+  The JDK has no accessor for a socket's descriptor, so `SocketInputAge` reads a private field. Without that field, a message counts from the start of the pause.
+- **Limit:** A gateway that opens no link between two pauses cannot report, so they count as one. A FIX session is no message, and still counts from the start of the pause for those two intervals.
+- **Test:** `NetworkRegistrationTest.clientThatKeepsPollingDuringTwoLongPausesOfItsOnlyGatewayKeepsItsOrders`, which was an expected failure, and `cancelOfAClientThatEndsDuringAPauseOfItsOnlyGatewayFollowsItsLastPoll`. Both still failed without the repeat on a new link.
+  `SocketInputAgeTest` covers the system call. On real processes, the polling client now keeps its orders, and the killed one is canceled after 4.5 s.
