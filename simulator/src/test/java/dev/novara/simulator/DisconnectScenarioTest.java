@@ -327,6 +327,30 @@ class DisconnectScenarioTest {
     assertThat(countOrders()).isEqualTo(orderCount).isPositive();
   }
 
+  /** The second sequencer starts after the client has moved, and so has seen no silence. */
+  @Test
+  void decisionOfAStoppedHostDoesNotApplyToASessionThatARestartedSequencerHasConfirmed() {
+    stallClientsWhileDisksStall();
+    cluster.sequencers.forEach(Service::disable);
+    cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(0));
+    client.moveTo(cluster.laneHosts.get(1));
+    moveOtherClients(1);
+    scenario.runMillis(20);
+    cluster.sequencers.get(1).enable();
+    moveLead(1);
+    restOrder();
+    int orderCount = countOrders();
+
+    cluster.sequencers.get(1).disable();
+    client.moveTo(cluster.laneHosts.get(0));
+    scenario.runMillis(20);
+    cluster.sequencers.get(0).enable();
+    moveLead(0);
+    scenario.runMillis(3 * TIMEOUT_MILLIS);
+
+    assertThat(countOrders()).as("resting orders").isEqualTo(orderCount).isPositive();
+  }
+
   /** The cancel of firm 1 is due first, and so waits in the round thread. Both clients resume. */
   private void stallClientsWhileDisksStall() {
     ClientService otherClient = cluster.clients.get(1);

@@ -411,7 +411,8 @@ final class DisconnectMonitor {
         return tryCancel(watch, firm) ? 1 : 0;
       }
       long requestedNanos = readRequestedNanos(watch, firm);
-      if (differsFromLog(firm, requestedNanos)) {
+      if (differsFromLog(firm, requestedNanos)
+          || (requestedNanos > 0 && needsRegistrationInEpoch(watch, firm, epoch))) {
         if (watch.hasClient) {
           return tryRegister(watch, firm, epoch, Math.max(requestedNanos, 0)) ? 1 : 0;
         }
@@ -484,6 +485,16 @@ final class DisconnectMonitor {
     return requestedNanos != 0
         && (Math.max(requestedNanos, 0) != controls.getDisconnectTimeoutNanos(firm)
             || returningFirms.get(firm))
+        && controls.hasFirm(firm);
+  }
+
+  /**
+   * A stopped host can keep a decision to cancel the registration of an earlier epoch, so no
+   * request is confirmed with such a registration.
+   */
+  private boolean needsRegistrationInEpoch(LaneWatch watch, int firm, int epoch) {
+    return submissionEpochs[firm] != epoch
+        && watch.passRequestId != watch.record.getConfirmedRequestId()
         && controls.hasFirm(firm);
   }
 
