@@ -6,3 +6,13 @@
 - **Fix:** A standby remembers the return, and logs the registration when it leads, unless it has seen another one become final.
 - **Cost:** A takeover can log one more step for a firm.
 - **Test:** The one above.
+
+## After a start of the confirming sequencer
+
+- **Found by:** `model/cancel.pml`, and at the same time by an independent model tester on real processes.
+- **Symptom:** The same, if the second host's sequencer started after the client had moved there.
+- **Cause:** The sequencer inferred the return from the silence that it had measured, and a new process has measured none. A revoked registration was not repeated either.
+- **Fix:** A sequencer confirms a request only after it has logged the registration of each named firm in its own epoch. That step is later than each decision of another host, whatever the sequencer has seen.
+- **Cost:** A lane's first request in an epoch logs one step for each firm that it names. A client that keeps running through a failover makes no request.
+- **The model's assumption:** A report is faster than an election. Without that, a standby that has counted a whole timeout can lead and cancel just after a paused leader has confirmed the resumed client. That client has stalled under this registration, so rule 2 allows the cancel.
+- **Test:** `DisconnectScenarioTest.decisionOfAStoppedHostDoesNotApplyToASessionThatARestartedSequencerHasConfirmed`, which failed before the fix, and the planted variant `CONFIRMS_EARLIER_EPOCH`.
