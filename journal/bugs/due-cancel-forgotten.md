@@ -25,6 +25,6 @@
 - **Rejected:** A report of its own silence by the client. It would miss a partition of the client and other libraries, and would cancel while a second program of the firm polls.
   the firm has continued, and a FIX session keeps its registration step across a failover. The record also has room for only 512 firms of a lane.
 - **Over 512 firms:** The session record had room for only 512 firms of a lane. The decisions are now in the control file, which has a bit for each firm, and which no client can write (`DisconnectMonitorTest.successorLogsTheDueCancelOfAClientThatHasResumed`).
-- **Still open:** A stall that starts and ends while no sequencer is active has no decision.
+- **Still open:** A stall that starts and ends while no sequencer is active has no decision. An [attempt with the gateways' evidence](rebuild-restarts-disconnect-timeout.md) canceled early.
 - **Test:** `DisconnectScenarioTest.cancelThatIsDueDuringADiskStallFollowsItAlthoughTheClientHasResumed` and `cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed`, seen to fail before the fixes.
   `NetworkRegistrationTest` has the cases of the gateways; the first was an expected failure.
