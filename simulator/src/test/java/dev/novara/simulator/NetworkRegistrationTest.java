@@ -248,6 +248,18 @@ class NetworkRegistrationTest {
   }
 
   @Test
+  void fixLogonGetsTheFirmOfALostGatewayWithinTheRebindTimeout() {
+    bindClient(firstGateway, 1, TIMEOUT_NANOS);
+    firstGateway.disable();
+    cluster.runFor(MILLISECOND);
+    Connection other = secondGateway.connect(FIRM);
+
+    assertThat(exchange(other, new Bind(2, 0, 0)))
+        .isEqualTo(new Unbound(UnbindCause.FIRM_IN_USE, 0));
+    assertThat(bindWriter(other, 2, BindMode.TAKE_OVER)).isInstanceOf(Bound.class);
+  }
+
+  @Test
   void onlyATakeOverReplacesTheSessionOfASilentGateway() {
     bindClient(firstGateway, 1, 0);
     firstGateway.setPaused(true);

@@ -248,9 +248,7 @@ final class BinarySession {
 
   void unbind(UnboundCause cause, long challenge) {
     endBinding();
-    if (cause == UnboundCause.REQUESTED
-        || cause == UnboundCause.REPLACED
-        || cause == UnboundCause.FIRM_IN_USE) {
+    if (cause == UnboundCause.REPLACED || cause == UnboundCause.FIRM_IN_USE) {
       endReservation();
     }
     output.appendUnbound(cause, challenge);
@@ -285,7 +283,6 @@ final class BinarySession {
       case HeartbeatDecoder.TEMPLATE_ID -> receiveHeartbeat();
       case BindDecoder.TEMPLATE_ID -> startBinding(reader.decode(new BindDecoder()), nowNanos);
       case UnbindDecoder.TEMPLATE_ID -> {
-        endReservation();
         // Otherwise an Unbound is on its way, which serves as the answer.
         if (binding != null) {
           unbind(UnboundCause.REQUESTED, 0);

@@ -204,6 +204,25 @@ final class BinarySimulationTest {
   }
 
   @Test
+  void aClientThatLeavesASlowGatewayKeepsItsReservationUntilItCloses() {
+    subject.runUntilSettled();
+    subject.gateways[0].hasSequencer = false;
+    subject.gateways[1].hasSequencer = false;
+    subject.pauseTicks[1] = 10 * TICKS_PER_BOUND;
+    sendOrders();
+    subject.runUntil(() -> subject.client.getLastFailure().contains("no answer to a heartbeat"));
+
+    runTicks(30 * TICKS_PER_BOUND);
+    assertThat(subject.gateways[1].sessions.getFirst().isBound()).isFalse();
+    assertThat(subject.sequencer.hasReservation()).as("has a reservation").isTrue();
+
+    subject.client.close();
+    subject.pauseTicks[2] = Integer.MAX_VALUE;
+    runTicks(TICKS_PER_BOUND);
+    assertThat(subject.sequencer.hasReservation()).isFalse();
+  }
+
+  @Test
   void aGatewayThatStopsEndsNoReservation() {
     subject.runUntilSettled();
     BinarySession session = subject.gateways[subject.client.getGatewayIndex()].sessions.getFirst();
