@@ -26,4 +26,18 @@
 - **Test:** `BinarySimulationTest.aGatewayThatStopsEndsNoReservation`, and `aClientKeepsItsReservationDuringAnOutageUntilItCloses` with `TIMED_OUT`. Both failed before the fix. Both cases showed on real processes before it, and not after it.
 - **Still open:** A gateway cannot tell a connection that a proxy has closed from one whose client has exited. A rebind timeout after each close would delay each restart of a program by 1.1 s.
   The other gateway would have to reserve the firm, but a heartbeat names no client, so that needs a change of both protocols.
-  By reading, the Unbind with which a client leaves a slow gateway also frees the firm until that client's bind at the next one.
+
+## After an Unbind
+
+- **Found by:** an independent model tester.
+- **Symptom:** A client with a round trip of 80 ms left a gateway whose answers had stalled for 0.8 s. A nearer client that waited got the firm, and the first one could not cancel its order.
+- **Cause:** The Unbind ended the reservation, one round trip before the client's bind at the next gateway.
+- **Fix:** An Unbind keeps the reservation. The client's next bind replaces it, or its close ends it.
+- **Cost:** A program that hands the firm over must close its connection, as the manual already stated.
+- **Test:** `BinarySimulationTest.aClientThatLeavesASlowGatewayKeepsItsReservationUntilItCloses`, which failed before the fix.
+
+## Why a FIX Logon does not wait
+
+A FIX session has a new client id at each gateway, so the sequencer cannot tell its own failover from a second program. A reservation does not say whether its client is a binary one either.
+The rebind timeout would therefore refuse each FIX firm for 1.1 s after the loss of its gateway, when its orders may rest unattended. So a Logon gets the firm at once, and the binary client then waits.
+`NetworkRegistrationTest.fixLogonGetsTheFirmOfALostGatewayWithinTheRebindTimeout` has this behaviour.
