@@ -225,7 +225,7 @@ final class FlushAgent implements Agent {
       return 1;
     } catch (LogDamageException exception) {
       // The task needs the damaged block, so this replica cannot vote until it is repaired.
-      directory.permitRepair();
+      directory.abandonLastDamagedBlock();
       return discardDamagedBlocks();
     }
   }

@@ -24,7 +24,6 @@ import dev.novara.replica.storage.snapshot.SnapshotStore;
 import dev.novara.replica.storage.snapshot.SnapshotVerifier;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.agrona.CloseHelper;
@@ -58,8 +57,8 @@ public final class ReplicaDirectory implements AutoCloseable {
   private volatile long abandonedBlockIndex;
 
   // The flushing thread keeps these across a full disk.
-  private boolean isDiscardDue;
-  private boolean isDiscardUnreported;
+  private boolean isLastDamageAbandoned;
+  private boolean isCutUnreported;
 
   private ReplicaDirectory(
       Disk disk,
@@ -143,8 +142,7 @@ public final class ReplicaDirectory implements AutoCloseable {
       LogRecovery recovery =
           LogRecovery.findIntactPrefix(disk, chain, coveredIndex, settings.minVerifiedBytes());
       if (recovery.report().outcome() == Outcome.DAMAGED) {
-        recovery =
-            Objects.requireNonNullElse(recovery.skipFinalDamage(disk, coveredIndex), recovery);
+        recovery = recovery.skipFinalDamage(disk, coveredIndex);
       }
       report = report.combine(recovery.report().outcome(), recovery.report().description());
       List<Segment> segments = recovery.chain().segments();
@@ -174,14 +172,19 @@ public final class ReplicaDirectory implements AutoCloseable {
       resources.push(log::closeFiles);
       log.flush();
       boolean isStartDropped =
-          recovery.report().outcome() == Outcome.FINAL_BLOCKS_DAMAGED
-              && recovery.chain().report().outcome() == Outcome.DAMAGED;
+          segments.size() < chain.segments().size()
+              || (recovery.report().outcome() == Outcome.FINAL_BLOCKS_DAMAGED
+                  && recovery.chain().report().outcome() == Outcome.DAMAGED);
       if (report.outcome() == Outcome.DAMAGED && log.getFlushedBlockIndex() < snapshotBlockIndex) {
         isStartDropped = true;
         // The snapshot may be the last copy of its steps, and elections compare only logs.
         log.restartAfter(snapshot);
       }
-      log.loadFinalBlockIndex(recordedFinalIndex);
+      log.loadFinalBlockIndex(Math.max(recordedFinalIndex, recovery.finalBlockIndex()));
+      if (recovery.finalBlockIndex() > recordedFinalIndex) {
+        // The cut has removed the record by which the next start skips the same damage.
+        log.sealTail();
+      }
       log.loadFinalBlockIndex(
           log.getEpochHistory()
               .findLastCommonBlock(
@@ -410,6 +413,14 @@ public final class ReplicaDirectory implements AutoCloseable {
     abandonedBlockIndex = blockIndex;
   }
 
+  /**
+   * Lets {@link #discardDamagedBlocks} cut the log before its highest damaged block, even if that
+   * is final. For the flushing thread.
+   */
+  public void abandonLastDamagedBlock() {
+    isLastDamageAbandoned = true;
+  }
+
   /** Lets {@link #discardDamagedBlocks} act on the known damage to final blocks. */
   public void permitRepair() {
     isRepairPermitted = getDamagedBlockIndex() > 0;
@@ -443,12 +454,13 @@ public final class ReplicaDirectory implements AutoCloseable {
       isRepairPermitted = false;
       return true;
     }
-    isDiscardDue |= log.getDamagedBlockIndex() > log.getStoredFinalBlockIndex();
-    if (!isDiscardDue && !isRepairPermitted) {
-      return false;
+    long damagedIndex = log.getDamagedBlockIndex();
+    if (!isCutUnreported
+        && damagedIndex > (isLastDamageAbandoned ? 0 : log.getStoredFinalBlockIndex())) {
+      isCutUnreported = log.discardUnreadableBlock(damagedIndex, this::storeFormerEnd);
     }
-    isDiscardUnreported = isDiscardUnreported || log.discardDamagedBlocks(this::storeFormerEnd);
-    if (isDiscardUnreported && isDiscardDue) {
+    isLastDamageAbandoned = false;
+    if (isCutUnreported) {
       // Unlike in a permitted repair, no other replica is known to have the snapshot's steps.
       LogPrefix snapshot = snapshots.findNewestPrefix();
       if (log.getFlushedBlockIndex() < snapshot.position().blockIndex()) {
@@ -456,9 +468,9 @@ public final class ReplicaDirectory implements AutoCloseable {
       }
       isStartMissing = log.getFirstBlockIndex() > metadata.getBounds().firstBlockIndex();
     }
-    boolean isDiscarded = isDiscardUnreported;
-    isDiscardUnreported = false;
-    isDiscardDue = false;
+    boolean isDiscarded =
+        isCutUnreported || (isRepairPermitted && log.discardDamagedBlocks(this::storeFormerEnd));
+    isCutUnreported = false;
     isRepairPermitted = false;
     return isDiscarded;
   }
@@ -471,9 +483,8 @@ public final class ReplicaDirectory implements AutoCloseable {
       // The whole log follows that block, and no snapshot leads to it.
       snapshotVerifier.checkCoverage();
       isRepairPermitted = true;
-    } else if (log.discardUnreadableBlock(blockIndex, this::storeFormerEnd)) {
-      isDiscardDue = true;
-      isDiscardUnreported = true;
+    } else {
+      isCutUnreported |= log.discardUnreadableBlock(blockIndex, this::storeFormerEnd);
     }
   }
 

@@ -379,12 +379,15 @@ public final class BlockLog {
         });
     if (isDiscardUnreported) {
       view.clearDamageAfter(getFlushedBlockIndex());
+    } else if (blockIndex == getDamagedBlockIndex()) {
+      // The read that reported the block was at fault.
+      view.clearDamageAfter(blockIndex - 1);
     }
     return pollDiscard();
   }
 
   private boolean isReadable(long blockIndex) {
-    try (LogReader reader = newReader()) {
+    try (var reader = new LogReader(disk, view, null)) {
       reader.seekBlock(blockIndex);
       reader.readFlushedBlock();
       return true;

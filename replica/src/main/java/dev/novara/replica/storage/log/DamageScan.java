@@ -7,10 +7,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive segments past their defects, to find the log's end and the damaged range. */
 final class DamageScan {
+  /** A prefix that ends in {@code segment}, and whose damage is confined to final blocks. */
+  record Cut(Segment segment, LogPrefix end) {}
+
+  private final long finalBlockIndex;
   private final ChainCursor cursor = new ChainCursor();
   private EpochHistory history = EpochHistory.EMPTY;
   private LogView.@Nullable Damage firstDamage;
   private long lastDamagedIndex;
+  private @Nullable Cut lastCut;
+
+  DamageScan(long finalBlockIndex) {
+    this.finalBlockIndex = finalBlockIndex;
+  }
 
   /**
    * Reads {@code segment} up to {@code lastBlockIndex}, which is {@code Long.MAX_VALUE} for the
@@ -30,9 +39,7 @@ final class DamageScan {
     boolean isHistoryLost = false;
     while (cursor.getBlockIndex() < lastBlockIndex) {
       LogPrefix checkpoint =
-          !isClosed && (isAfterGap || isHistoryLost)
-              ? reader.readCheckpoint(head.prefix().history())
-              : null;
+          isAfterGap || isHistoryLost ? reader.readCheckpoint(head.prefix().history()) : null;
       if (checkpoint != null) {
         cursor.setPosition(checkpoint.position());
         history = checkpoint.history();
@@ -40,8 +47,15 @@ final class DamageScan {
         isHistoryLost = false;
       }
       BlockHeader block = reader.readBlock();
+      boolean isUnlinked = block != null && !isAfterGap && !cursor.isFollowedBy(block);
+      if ((block == null || isUnlinked)
+          && !isAfterGap
+          && !isHistoryLost
+          && lastDamagedIndex <= finalBlockIndex) {
+        lastCut = new Cut(segment, getEnd());
+      }
       if (block != null) {
-        if (!isAfterGap && !cursor.isFollowedBy(block)) {
+        if (isUnlinked) {
           return false;
         }
         // Epochs ascend, so a gap between two blocks of one epoch hides no epoch start.
@@ -80,6 +94,11 @@ final class DamageScan {
 
   LogView.@Nullable Damage getFirstDamage() {
     return firstDamage;
+  }
+
+  /** Returns the longest prefix before a defect or the log's end that the log may keep. */
+  @Nullable Cut getLastCut() {
+    return lastCut;
   }
 
   /** Returns the highest block that may be unreadable, or 0. */

@@ -14,55 +14,80 @@ import org.jspecify.annotations.Nullable;
  *
  * @param intactCount how many of the chain's segments hold the prefix
  * @param skippedDamage the first of the final blocks before {@code end} that are unreadable
+ * @param finalBlockIndex a block that the segments behind {@code end} may record as final, or 0
  */
 public record LogRecovery(
     SegmentChain chain,
     int intactCount,
     LogPrefix end,
     RecoveryReport report,
-    LogView.@Nullable Damage skippedDamage) {
+    LogView.@Nullable Damage skippedDamage,
+    long finalBlockIndex) {
   public LogRecovery(SegmentChain chain, int intactCount, LogPrefix end, RecoveryReport report) {
-    this(chain, intactCount, end, report, null);
+    this(chain, intactCount, end, report, null, 0);
   }
 
   /**
-   * Returns the whole log if its damage is confined to final blocks, and otherwise null. Those were
-   * on three replicas, so this one can keep voting until it is its turn to fetch them again.
+   * Extends this prefix past damage to final blocks. If there is no other damage, the result is the
+   * whole log: those blocks were on three replicas, so this one can keep voting until it is its
+   * turn to fetch them again. Otherwise it ends before the first other defect, because the final
+   * blocks before that can be the last copies.
    */
-  public @Nullable LogRecovery skipFinalDamage(Disk disk, long snapshotBlockIndex) {
-    if (chain.segments().isEmpty() || chain.hasDamagedEnd()) {
-      return null;
+  public LogRecovery skipFinalDamage(Disk disk, long snapshotBlockIndex) {
+    if (chain.segments().isEmpty()) {
+      return this;
     }
-    SegmentChain unbroken = chain.dropBrokenPrefix();
-    List<Segment> segments = unbroken.segments();
-    if (segments.getFirst().base().blockIndex() > snapshotBlockIndex) {
-      return null;
+    SegmentChain suffix = chain.dropBrokenPrefix();
+    boolean isSuffixCovered =
+        suffix.segments().getFirst().base().blockIndex() <= snapshotBlockIndex;
+    SegmentChain kept = isSuffixCovered ? suffix : chain;
+    List<Segment> segments = kept.segments().subList(0, kept.unbrokenCount());
+    if (segments.isEmpty() || segments.getFirst().base().blockIndex() > snapshotBlockIndex) {
+      return this;
     }
-    long finalBlockIndex =
-        Math.max(snapshotBlockIndex, SegmentChain.findFinalBlockIndex(disk, segments));
+    long recordedIndex = SegmentChain.findFinalBlockIndex(disk, segments);
+    long finalIndex = Math.max(snapshotBlockIndex, recordedIndex);
     long firstScannedIndex =
-        chain.unbrokenCount() == chain.segments().size()
+        kept.segments().size() == chain.segments().size()
             ? Math.min(end.position().blockIndex(), snapshotBlockIndex)
             : snapshotBlockIndex;
-    var scan = new DamageScan();
+    var scan = new DamageScan(finalIndex);
+    boolean hasEnd = scanSegments(disk, scan, segments, firstScannedIndex);
+    LogView.Damage damage = scan.getFirstDamage();
+    if (hasEnd
+        && isSuffixCovered
+        && !chain.hasDamagedEnd()
+        && scan.getLastDamagedIndex() <= finalIndex) {
+      var finalReport = new RecoveryReport(Outcome.FINAL_BLOCKS_DAMAGED, report.description());
+      return new LogRecovery(kept, segments.size(), scan.getEnd(), finalReport, damage, 0);
+    }
+    DamageScan.Cut cut = scan.getLastCut();
+    if (cut == null || cut.end().position().blockIndex() <= end.position().blockIndex()) {
+      return this;
+    }
+    boolean isSkipped = damage != null && damage.blockIndex() <= cut.end().position().blockIndex();
+    return new LogRecovery(
+        kept,
+        segments.indexOf(cut.segment()) + 1,
+        cut.end(),
+        report,
+        isSkipped ? damage : null,
+        recordedIndex);
+  }
+
+  private static boolean scanSegments(
+      Disk disk, DamageScan scan, List<Segment> segments, long firstBlockIndex) {
     try (var reader = new SegmentReader(disk, null)) {
       for (int index = 0; index < segments.size(); index++) {
         boolean isLast = index == segments.size() - 1;
         long lastBlockIndex = isLast ? Long.MAX_VALUE : segments.get(index + 1).base().blockIndex();
-        if (lastBlockIndex >= firstScannedIndex
+        if (lastBlockIndex >= firstBlockIndex
             && !scan.scanSegment(reader, segments.get(index), lastBlockIndex)) {
-          return null;
+          return false;
         }
       }
     }
-    return scan.getLastDamagedIndex() > finalBlockIndex
-        ? null
-        : new LogRecovery(
-            unbroken,
-            segments.size(),
-            scan.getEnd(),
-            new RecoveryReport(Outcome.FINAL_BLOCKS_DAMAGED, report.description()),
-            scan.getFirstDamage());
+    return true;
   }
 
   /** Returns where the log ends behind its defects. That is unknown if they include the end. */
@@ -70,7 +95,7 @@ public record LogRecovery(
     if (chain.segments().isEmpty() || chain.hasDamagedEnd()) {
       return LogEnd.UNKNOWN;
     }
-    var scan = new DamageScan();
+    var scan = new DamageScan(0);
     try (var reader = new SegmentReader(disk, null)) {
       if (!scan.scanSegment(reader, chain.segments().getLast(), Long.MAX_VALUE)) {
         return LogEnd.UNKNOWN;

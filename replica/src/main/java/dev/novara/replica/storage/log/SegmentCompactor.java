@@ -159,8 +159,23 @@ final class SegmentCompactor {
         var reader = new SegmentReader(disk, null)) {
       excessBytes += file.getSize();
       SegmentReader.Head head = excessBytes > 0 ? reader.readHead(segment.sequence()) : null;
-      return head != null && excessBytes > head.prefix().getEncodedLength() ? head.prefix() : null;
+      return head != null
+              && excessBytes > head.prefix().getEncodedLength()
+              && !isCutAtDefect(reader, head, end)
+          ? head.prefix()
+          : null;
     }
+  }
+
+  /** The blocks behind that defect were not revoked, so the file can hold their last copies. */
+  private static boolean isCutAtDefect(
+      SegmentReader reader, SegmentReader.Head head, LogPosition end) {
+    reader.openSegment(head.segment());
+    GroupHeader lastGroup = reader.seekGroup(_ -> true);
+    long storedIndex = lastGroup == null ? 0 : lastGroup.firstBlockIndex() - 1;
+    return storedIndex > end.blockIndex()
+        && SegmentScan.readIntactBlocks(reader, head, storedIndex).position().blockIndex()
+            < storedIndex;
   }
 
   private void deleteCopy(@Nullable Copy current) {
