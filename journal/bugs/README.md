@@ -203,6 +203,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`backup` found a damaged file, and the replica did not repair it](backup-does-not-report-damage.md)
 - [Damage in a final block emptied a replica if its flush group ended with a block that was not final](final-damage-in-a-mixed-group-empties-replica.md)
 - [A restart ended the copy of the snapshots among backfilled blocks](snapshot-backfill-does-not-resume.md)
+- [A start erased the last copies of readable final blocks](start-erases-readable-final-blocks.md)
 
 ## Feed
 

@@ -7,5 +7,5 @@
 - **Fix:** A truncation needs only the position of the new last block, and no intact path to it. So the replica cuts after the last readable block before the lost one. The earlier defect stays as damage to final blocks, and is repaired like any other once the venue runs.
 - **A race beside it:** A read that began before a cut could report its block afterwards. That block then counted as damaged and not final, which starts a cut at the first defect. The log now ignores a report of a block that has left its segment.
 - **Cost:** None.
-- **Limit:** A replica whose own start finds damage in a block that it does not record as final still cuts at its first defect. It counts as a lost disk, and a forced election names the resulting last step.
+- **Variant:** [A start did the same](start-erases-readable-final-blocks.md) without any option.
 - **Test:** `DamageTest.abandon*`, `defectBeforeAnAbandonedBlockWaitsForItsRepair` and `GroupDamageTest.reportOfAReadThatPrecedesATruncationIsIgnored`, which failed before the fix. On real processes, the election had waited for 60 s. It now ends, and all five replicas export the kept steps.
