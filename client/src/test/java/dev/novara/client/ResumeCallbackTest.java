@@ -394,6 +394,31 @@ final class ResumeCallbackTest extends ClientStartFixture {
     return options;
   }
 
+  @Test
+  void resumePointStaysBeforeTheEndOfAnEpochUntilItsRevocationsAreDelivered() {
+    restOrder();
+    for (int count = 0; count < 7; count++) {
+      sendRequest(createOrder());
+    }
+    venue.failOver(0, 1, 1);
+    LaneClient other =
+        venue.openClient(0, 1, venue.allocateState(createOptions()), _ -> {}, createOptions());
+    for (int count = 0; count < 5; count++) {
+      venue.finalizeAll();
+      runTicks();
+      other.poll();
+      other.offer(request.setOrder(1, ++lastId, RequestType.LIMIT, Side.BUY, 1, 1));
+    }
+
+    for (int count = 0; count < 100 && client.hasOpenResults(); count++) {
+      assertThat(client.getResumePoint().getStep()).isEqualTo(2);
+      client.poll(venue.clock.nanoTime(), 1);
+    }
+
+    assertThat(client.hasOpenResults()).isFalse();
+    assertThat(client.getResumePoint().getStep()).isGreaterThan(2);
+  }
+
   private void assertResumeCallbacks(List<String> callbacks) {
     assertThat(callbacks)
         .containsExactlyInAnyOrderElementsOf(RESUME_CALLBACKS)

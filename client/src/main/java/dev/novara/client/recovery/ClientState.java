@@ -540,6 +540,10 @@ public final class ClientState implements SavedRequests {
     if (!hasInheritedEntries()) {
       step = Math.min(step, results.findMinStep(results.deliveredEnd));
       step = Math.min(step, events.findMinStep(receivedEventEnd));
+      if (results.head != results.deliveredEnd) {
+        // A client without this state reports a revoked result only as its epoch's revoked range.
+        step = Math.min(step, history.getFinalStep(results.getEpoch(results.head)) + 1);
+      }
     }
     if (getStartGapFirstStep() != 0) {
       step = Math.min(step, getStartGapFirstStep());
