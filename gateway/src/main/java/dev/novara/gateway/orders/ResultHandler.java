@@ -19,8 +19,8 @@ import quickfix.field.TimeInForce;
 
 /** Applies the outcomes of one firm's requests, and its events, to its orders, and reports them. */
 public final class ResultHandler {
-  /** The gateway does not follow another program's ids above this one. */
-  private static final long MAX_ADOPTED_ID = 1L << 62;
+  /** The gateway does not follow another program's ids from this one on, lest its own overflow. */
+  private static final long MAX_ADOPTED_ID = Long.MAX_VALUE - (1L << 50);
 
   private final OrderTable orders;
   private final PendingRequests pendingRequests;
@@ -129,6 +129,9 @@ public final class ResultHandler {
             && (target == null || !target.equals(findRestingOrder(result.targetId())));
     if (reason == RejectReason.DUPLICATE_ID && result.detail() < MAX_ADOPTED_ID) {
       pendingRequests.skipForeignIds(result.detail());
+      rejectRequest(request, Rejection.BUSY, stamp);
+    } else if (reason == RejectReason.DUPLICATE_ID && command.kind() == Kind.DISCONNECT_CANCEL) {
+      // It stays pending until the venue's own cancel, which needs no id, makes it obsolete.
       rejectRequest(request, Rejection.BUSY, stamp);
     } else if (isOtherTarget
         && (reason == RejectReason.NONE

@@ -62,6 +62,25 @@ final class CancelOnDisconnectTest {
     simulation.expectReports(firm, CANCEL_REPORT);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1L << 62, Long.MAX_VALUE - 1_000_000, Long.MAX_VALUE})
+  void aSessionsEndCancelsTheOrdersAfterAnyIdOfAnotherProgram(long orderId) {
+    venue.bindOtherProgram(firm.number, 0);
+    venue.enterOrder(firm.number, orderId - venue.getLastStep() - 1, OrderFlags.SELL, 100, 1);
+    simulation.logOn(firm, 0, " 7001=Y");
+    assertThat(venue.countOrders(firm.number)).isOne();
+
+    firm.disconnect();
+    simulation.runFor(4000);
+
+    assertThat(venue.countOrders(firm.number)).isZero();
+    assertThat(venue.getTimeoutNanos(firm.number)).isZero();
+    int lastStep = venue.getLastStep();
+    simulation.runFor(1000);
+    assertThat(venue.getLastStep()).isEqualTo(lastStep);
+    simulation.logOn(firm, 1, " 7001=Y");
+  }
+
   @Test
   void aLogonIsAnsweredOnlyAfterItsRegistrationIsFinal() {
     simulation.logOn(firm, 0, "");
