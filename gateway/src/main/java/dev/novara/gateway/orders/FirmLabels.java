@@ -57,6 +57,9 @@ final class FirmLabels {
       ordersByBookOrderId.clear();
       replacements.clear();
       appliedReductions.clear();
+      // The gateway of an imported store used a lane, whose registrations look like other binds.
+      foreignRanges.clear();
+      foreignRangeEnd = null;
     }
     // An import has its requests in any order.
     boolean isImport = commit.lastRequestId() != 0;

@@ -10,6 +10,7 @@ import dev.novara.gateway.store.Key;
 import dev.novara.gateway.store.Table;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -86,6 +87,28 @@ class FirmLabelsTest {
     enterOrder(10, "a", "DESK");
 
     assertLabel(10, new Label("DESK", "a"), 5);
+  }
+
+  @Test
+  void importedOrderKeepsItsLabelAfterARegistrationOfTheEarlierGateway() {
+    addFence(0);
+    addStep(10, 0);
+    addFence(ControlStep.WRITES_RECORDS);
+    putOrder(10, "a", "DESK");
+    var commit = new Commit(0, 1, 0, 10, Map.copyOf(changes));
+    history.add(labels -> labels.applyCommit(commit));
+
+    assertLabel(10, new Label("DESK", "a"), 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no step shows that a lane client, and not a FIX session, has sent an order",
+      failure = "the run from entry 0")
+  void orderOfALaneClientNeedsNoStepBeforeIt() {
+    addStep(5, 0);
+
+    assertLabel(5, Label.NONE, 0);
   }
 
   /** The runs that start after the entry with {@code lastStartIndex} must not claim a label. */
