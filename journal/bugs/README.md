@@ -192,6 +192,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`trades` booked a fill to the old Account after a reduction](trades-keep-account-after-reduction.md)
 - [`trades` lost labels that the log still had](trades-lookback-overshoots-archive.md)
 - [`trades` omitted the labels of a firm that had used a large id](trades-omit-label-of-large-id.md)
+- [`trades` needs old steps for a lane client that once used FIX (open)](trades-need-steps-of-former-fix-firm.md)
+- [`trades` could omit the label of an imported order](trades-omit-label-of-imported-order.md)
 - [`trades` lacked the Account of a repriced overnight order](trades-omits-account-of-overnight-order.md)
 - [The runbook never reached the second of two lost disks](two-replacements-wait-for-each-other.md)
 - [A damaged oldest snapshot blocked the backup, and a damaged only one cost the vote](damaged-old-snapshot-blocks-backup.md)
@@ -256,6 +258,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The rule for repeated reports made a firm drop the outcome of a notice](final-notice-ignored-after-reset.md)
 - [A slow disk under the checkpoint could trigger cancel on disconnect in `TradingSession.open`](first-checkpoint-blocks-heartbeats.md)
 - [Another program's sale was reported as a purchase of a pending FIX order](foreign-fill-on-busy-order.md)
+- [A later FIX Logon of a firm with many binary orders canceled other firms' orders](second-logon-blocks-session-thread.md)
+- [After a reset of ids, a FIX report had the price and fills of an earlier order](foreign-order-survives-id-reset.md)
 - [A restarted client took another program's result for its own](foreign-slot-taken-as-own.md)
 - [`getIncarnation` threw for a first response after a failover](incarnation-of-first-response.md)
 - [A client without its state file was not told of revocations](lost-state-file-hides-revocations.md)
@@ -303,6 +307,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A resume replayed an epoch before the previous one's revoked steps](replay-precedes-revoked-steps.md)
 - [A final `rate_limit` rejection got no outcome after a resume](resume-drops-final-rejection.md)
 - [A valid resume failed with "the venue's log ended"](resume-fails-with-false-end-of-log.md)
+- [A resume point could pass the end of an epoch whose revocations were still due](resume-point-passes-revoked-epoch-end.md)
 - [A running lane client got no finality after all replicas had moved](running-lane-client-misses-moves.md)
 - [A tracker kept canceled orders of another host](tracker-keeps-canceled-order-of-other-host.md)
 - [A remote client kept a moved gateway's address](remote-client-keeps-old-address.md)
@@ -324,6 +329,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Not a bug: a running session's Logout cancels the orders of a program on another host](idle-session-retakes-firm.md)
 - [The repair of a lane's event file ended a retained firm's heartbeats](lane-repair-erases-retained-firm.md)
 - [A starting gateway ends another program's cancel on disconnect](late-start-disables-registration.md)
+- [After a very large binary id, the end of a FIX session canceled nothing](large-id-defeats-disconnect-cancel.md)
 - [A gateway's start canceled the orders of a local program that had ended the registration](local-takeover-canceled.md)
 - [Open: with the 0.4.0 library, an order after a stall can escape cancel on disconnect](old-library-order-escapes-disconnect.md)
 - [An order that a stalled client offered after its cancel on disconnect was never canceled](order-after-disconnect-cancel-stays.md)

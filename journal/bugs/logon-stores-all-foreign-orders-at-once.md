@@ -5,5 +5,5 @@
 - **Cause:** The owner copies those orders into the firm's state, and did so in one commit, which it encoded, and every gateway decoded, in one call.
 - **Fix:** Each commit takes 1,024 of them. An owner that follows a lost one asks the replicas again, and stores only the difference.
 - **Result:** Four such firms logged on with that heap, in 4 s each, and no thread was reported as blocked.
-- **Cost:** None. The owner still compares all orders with the stored ones in one call.
+- **Cost:** None. The comparison with the stored orders stayed one call, which was [another bug](second-logon-blocks-session-thread.md).
 - **Test:** `LargeFirmTest.aLogonStoresAnotherProgramsOrdersInPages`.

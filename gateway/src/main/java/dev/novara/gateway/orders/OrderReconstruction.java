@@ -4,7 +4,6 @@ import dev.novara.client.EventKind;
 import dev.novara.gateway.orders.FinalStep.Event;
 import dev.novara.gateway.orders.FinalStep.Result;
 import dev.novara.protocol.feed.OpenOrders;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,8 +56,8 @@ public final class OrderReconstruction {
     }
   }
 
-  /** Returns the orders that rested at the marker. */
-  public Collection<Order> getOrders() {
+  /** Returns a new map of the orders that rested at the marker, by their ids. */
+  public Map<Long, Order> getOrders() {
     Map<Long, Order> ordersById = new HashMap<>(replayedOrdersById);
     markerQuantitiesById.forEach(
         (id, quantity) -> {
@@ -66,7 +65,7 @@ public final class OrderReconstruction {
             ordersById.putIfAbsent(id, Order.createForeign(id, quantity));
           }
         });
-    return ordersById.values();
+    return ordersById;
   }
 
   /** {@code fillPrice} is 0 if {@code quantity} did not trade. */

@@ -4,13 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
 import dev.novara.gateway.store.Table;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** One firm's open orders, and its latest retired ClOrdIDs with the orders that they name. */
@@ -199,30 +195,6 @@ public final class OrderTable {
       openOrders.addOrder(order);
       store.putValue(Table.OPEN_ORDER, order.orderId, order);
     }
-  }
-
-  /**
-   * Returns the changes that make {@code restingOrders} the foreign orders, except those that are
-   * open FIX orders. No step may be reported until all have run.
-   */
-  public Queue<Runnable> listForeignOrderChanges(Collection<Order> restingOrders) {
-    Queue<Runnable> changes = new ArrayDeque<>();
-    Map<Long, Order> storedOrders = new HashMap<>();
-    store
-        .listValues(Table.FOREIGN_ORDER, Order.class)
-        .forEach(order -> storedOrders.put(order.bookOrderId, order));
-    for (Order order : restingOrders) {
-      Order stored = storedOrders.remove(order.bookOrderId);
-      Order own = findOpenOrder(order.bookOrderId);
-      if ((own == null || !own.isAccepted)
-          && (stored == null || stored.getLeavesQuantity() != order.getLeavesQuantity())) {
-        changes.add(() -> saveOrder(order));
-      }
-    }
-    for (Long id : storedOrders.keySet()) {
-      changes.add(() -> store.deleteValue(Table.FOREIGN_ORDER, id));
-    }
-    return changes;
   }
 
   /** Forgets an order. Its ids may then change, before it is saved again. */

@@ -3,15 +3,15 @@ package dev.novara.gateway.owner;
 import dev.novara.gateway.cache.FirmCache;
 import dev.novara.gateway.log.FinalLog;
 import dev.novara.gateway.orders.FinalStep;
-import dev.novara.gateway.orders.OpenOrderIndex;
+import dev.novara.gateway.orders.ForeignOrderUpdate;
 import dev.novara.gateway.orders.OrderReconstruction;
 import dev.novara.gateway.orders.OrderTable;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
@@ -24,9 +24,10 @@ final class ForeignOrderQuery {
   private record Answer(long step, long firstOrderStep, List<OpenOrders> pages) {}
 
   /** The rest of an answer. If its owner ends before that is stored, the next one asks again. */
-  private record Update(long step, boolean hasEarlierOrders, Queue<Runnable> changes) {}
+  private record Update(long step, boolean hasEarlierOrders, ForeignOrderUpdate changes) {}
 
   private final int firm;
+  private final Store store;
   private final FirmCache cache;
   private final OrderTable orders;
   private final FinalLog log;
@@ -39,9 +40,15 @@ final class ForeignOrderQuery {
   private @Nullable Update update;
   private long retryNanos;
 
+  /** The last reset of ids whose removal of the stored orders has started, and that removal. */
+  private long resetStep;
+
+  private @Nullable ForeignOrderUpdate removal;
+
   ForeignOrderQuery(
       int firm, Store store, FirmCache cache, OrderTable orders, FinalLog log, NanoClock clock) {
     this.firm = firm;
+    this.store = store;
     this.cache = cache;
     this.orders = orders;
     this.log = log;
@@ -71,6 +78,25 @@ final class ForeignOrderQuery {
       update = pollAnswer(step, cachedStep);
     }
     return update != null && storePage(update);
+  }
+
+  /**
+   * Removes one page of the stored orders before {@code step} is reported, unless it returns true
+   * because none remains. That step is a reset of ids without their events, and later orders can
+   * have their ids.
+   */
+  boolean tryRemoveOrders(long step) {
+    if (resetStep != step) {
+      resetStep = step;
+      removal = new ForeignOrderUpdate(store, orders, new HashMap<>());
+    }
+    if (removal == null) {
+      return true;
+    }
+    if (removal.storePage()) {
+      removal = null;
+    }
+    return false;
   }
 
   private @Nullable Update pollAnswer(long step, long cachedStep) {
@@ -109,16 +135,13 @@ final class ForeignOrderQuery {
     return new Update(
         answer.step,
         answer.firstOrderStep <= answer.step,
-        orders.listForeignOrderChanges(reconstruction.getOrders()));
+        new ForeignOrderUpdate(store, orders, reconstruction.getOrders()));
   }
 
   /** One commit of all orders would block the thread's other firms, here and in every gateway. */
   private boolean storePage(Update current) {
-    for (int count = 0; !current.changes.isEmpty(); count++) {
-      if (count == OpenOrderIndex.PAGE_ORDER_COUNT) {
-        return false;
-      }
-      current.changes.remove().run();
+    if (!current.changes.storePage()) {
+      return false;
     }
     if (completeStep.getValue() < 0 && current.hasEarlierOrders) {
       // Those orders can be of FIX sessions whose state is lost.

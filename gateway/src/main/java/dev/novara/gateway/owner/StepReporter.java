@@ -4,6 +4,7 @@ import dev.novara.gateway.cache.FirmCache;
 import dev.novara.gateway.orders.FinalStep;
 import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Table;
+import dev.novara.protocol.ControlKind;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongSupplier;
@@ -92,12 +93,23 @@ final class StepReporter {
         }
       } else {
         FinalStep step = findNextStep();
+        if (step != null && isFilteredReset(step) && !foreignOrders.tryRemoveOrders(step.step)) {
+          return maxCount;
+        }
         if (step == null || !tryContinueStep(step)) {
           break;
         }
       }
     }
     return count;
+  }
+
+  private boolean isFilteredReset(FinalStep step) {
+    return step.control == ControlKind.RESET_IDS && !reportsForeignOrders(step);
+  }
+
+  private boolean reportsForeignOrders(FinalStep step) {
+    return !importedSteps.isEmpty() || cache.areForeignOrdersKnown(step.step);
   }
 
   private boolean tryContinueStep(FinalStep step) {
@@ -108,7 +120,7 @@ final class StepReporter {
         sender.handleStep(step.request, step.result.code());
       }
     }
-    boolean reportsForeignOrders = isImported || cache.areForeignOrdersKnown(step.step);
+    boolean reportsForeignOrders = reportsForeignOrders(step);
     if (reportsForeignOrders && step.step != pricedStep) {
       if (firm.mayHaveForeignOrder(step) && !tickSizes.tryComplete()) {
         return false;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class Store {
       return nextNumber == 0;
     }
   }
+
+  /** The values of a {@link Page}, with the owner's changes. */
+  public record ValuePage<T>(List<T> values, long nextNumber) {}
 
   private final FinalState finalState;
 
@@ -109,13 +113,24 @@ public final class Store {
 
   /** Returns the values of {@code table}, whose keys are numbers, by ascending key. */
   public <T> List<T> listValues(Table table, Class<T> type) {
+    return mergeChanges(table, finalState.listEntries(table), _ -> true, type);
+  }
+
+  /** Returns about {@code maxCount} values of {@code table}, from {@code firstNumber} on. */
+  public <T> ValuePage<T> listPage(Table table, long firstNumber, int maxCount, Class<T> type) {
+    Page page = finalState.listPage(table, firstNumber, maxCount);
+    long lastOffset = page.nextNumber - 1 - firstNumber;
+    LongPredicate isInPage = number -> Long.compareUnsigned(number - firstNumber, lastOffset) <= 0;
+    return new ValuePage<>(mergeChanges(table, page.entries, isInPage, type), page.nextNumber);
+  }
+
+  private <T> List<T> mergeChanges(
+      Table table, Map<Long, byte[]> finalEntries, LongPredicate isInRange, Class<T> type) {
     SortedMap<Long, T> values = new TreeMap<>();
-    finalState
-        .listEntries(table)
-        .forEach((number, bytes) -> values.put(number, Json.decodeValue(bytes, type)));
+    finalEntries.forEach((number, bytes) -> values.put(number, Json.decodeValue(bytes, type)));
     Stream.concat(
             changes.keySet().stream(), openChanges.stream().flatMap(map -> map.keySet().stream()))
-        .filter(key -> key.tableCode() == table.getCode())
+        .filter(key -> key.tableCode() == table.getCode() && isInRange.test((Long) key.name()))
         .forEach(
             key ->
                 values.compute((Long) key.name(), (number, _) -> findValue(table, number, type)));

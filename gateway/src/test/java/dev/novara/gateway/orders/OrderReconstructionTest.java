@@ -23,7 +23,7 @@ final class OrderReconstructionTest {
     addFill(11, 6, 3);
     addFill(20, 7, 2);
     addFill(21, 7, 4);
-    assertThat(subject.getOrders())
+    assertThat(subject.getOrders().values())
         .extracting(order -> order.orderId + ":" + order.getLeavesQuantity())
         .containsExactlyInAnyOrder("6:3", "7:7");
   }
@@ -44,7 +44,7 @@ final class OrderReconstructionTest {
     step.isOrderResting = true;
     subject.addStep(step);
     addFill(9, 7, 1);
-    assertThat(subject.getOrders())
+    assertThat(subject.getOrders().values())
         .extracting(order -> order.filledQuantity + "/" + order.quantity)
         .containsExactly("1/6");
   }

@@ -2,11 +2,13 @@ package dev.novara.gateway.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.gateway.cache.FirmCache;
 import dev.novara.gateway.model.FixSimulation;
 import dev.novara.gateway.model.MemoryTable;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
 import dev.novara.gateway.orders.OpenOrderIndex;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderFlags;
 import java.util.Arrays;
 import java.util.Collections;
@@ -77,6 +79,45 @@ final class LargeFirmTest {
     simulation.runUntil(() -> firm.reports.size() == orderCount);
     String[] fills = Collections.nCopies(orderCount, "150=F 11= 38=10 39=2").toArray(String[]::new);
     simulation.expectReports(firm, fills);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterLogonComparesAnotherProgramsOrdersInPages(boolean resetsIds) {
+    ModelVenue venue = simulation.venue;
+    for (int index = 0; index < ORDER_COUNT; index++) {
+      venue.enterOrder(firm.number, 0, OrderFlags.SELL, 100, 10);
+    }
+    simulation.logOn(firm, 0, "");
+    firm.logOut();
+    simulation.runFor(2000);
+    venue.bindOtherProgram(firm.number, 0);
+    for (int index = 0; index <= FirmCache.MAX_FOREIGN_PART_COUNT; index++) {
+      venue.enterOrder(firm.number, -venue.getLastStep(), OrderFlags.SELL, 100, 1);
+    }
+    if (resetsIds) {
+      venue.addControl(firm.number, ControlKind.RESET_IDS, 0);
+    } else {
+      venue.enterOrder(2, 0, OrderFlags.BUY, 100, 10 * (ORDER_COUNT - 1) + 3);
+    }
+    simulation.runFor(1000);
+
+    takeReadCount();
+    firm.connect(simulation.gateways[0], "");
+    simulation.runUntil(
+        () -> {
+          assertThat(takeReadCount()).isLessThanOrEqualTo(OpenOrderIndex.PAGE_ORDER_COUNT);
+          return firm.isLoggedOn();
+        });
+
+    assertThat(venue.listCommitSizes(firm.number))
+        .allMatch(size -> size < OpenOrderIndex.PAGE_ORDER_COUNT + 100);
+    if (!resetsIds) {
+      simulation.runFor(100);
+      firm.reports.clear();
+      venue.enterOrder(2, 0, OrderFlags.BUY, 100, 2);
+      simulation.expectReports(firm, "150=F 11= 32=2 151=5");
+    }
   }
 
   private int countChanges() {

@@ -416,6 +416,29 @@ final class TakeoverTest {
   }
 
   @Test
+  void aResetOfIdsEndsTheOrdersOfAnotherProgramThatExceedsTheLimit() {
+    long orderId = 1_000_000;
+    simulation.logOn(firm, 0, "");
+    firm.disconnect();
+    simulation.runFor(1000);
+    venue.bindOtherProgram(firm.number, 0);
+    venue.enterOrder(firm.number, orderId - venue.getLastStep() - 1, OrderFlags.SELL, 100, 30);
+    buyQuantity(20);
+    for (int index = 0; index < FirmCache.MAX_FOREIGN_PART_COUNT; index++) {
+      venue.enterOrder(firm.number, orderId, OrderFlags.SELL, 200, 1);
+    }
+    venue.addControl(firm.number, ControlKind.RESET_IDS, 0);
+    venue.enterOrder(firm.number, orderId - venue.getLastStep() - 1, OrderFlags.SELL, 100, 10);
+    simulation.runFor(1000);
+    simulation.logOn(firm, 0, "");
+    simulation.expectReports(firm, "150=F 11= 38=30 14=20");
+
+    buyQuantity(4);
+
+    simulation.expectReports(firm, "150=F 11= 38=10 14=4 151=6");
+  }
+
+  @Test
   void aDiscardedSessionExecutesNoResentOrderAfterAResetOfIds() {
     enterFirstOrder();
     simulation.restartGateway(0);
