@@ -29,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks the drained records of all lanes against a running cluster that had no other clients. */
 public final class ClusterCheck {
@@ -78,8 +79,10 @@ public final class ClusterCheck {
       waitUntilDisconnectedFirmsAreCancelled(queries);
       long finalStep = queries.getFinalStep();
       Set<Long> tickSizeCodes =
-          cluster.gateways().stream()
-              .map(gateway -> TickSizeCodes.encodeSize(gateway.tickSize()))
+          Stream.concat(
+                  history.earlierTickSizes.stream(),
+                  cluster.gateways().stream().map(ClusterConfig.Gateway::tickSize))
+              .map(TickSizeCodes::encodeSize)
               .collect(Collectors.toSet());
       var controlChecker =
           new ControlChecker(cluster.limits(), history.confirmedControls, tickSizeCodes, findings);
@@ -100,16 +103,30 @@ public final class ClusterCheck {
               .mapToObj(index -> readReplicaLog(index, finalStep, history.isPruned))
               .toList();
       List<FixChecker> fixCheckers = createFixCheckers(history);
+      List<DropCopyChecker> dropCopyCheckers =
+          history.dropCopies.stream()
+              .map(record -> new DropCopyChecker(record, history.listFixRecords(), findings))
+              .toList();
+      var memberChecker =
+          new MemberChecker(
+              history.memberChanges,
+              cluster.sequencers().size(),
+              firm -> firm % venue.laneCount() == history.uncheckedLane,
+              findings);
       Consumer<LogStep> checkers =
           reference
               .andThen(logChecker)
               .andThen(damagedLaneChecker)
+              .andThen(memberChecker)
+              .andThen(step -> dropCopyCheckers.forEach(checker -> checker.accept(step)))
               .andThen(step -> fixCheckers.forEach(checker -> checker.accept(step)));
       if (!readLog(credentials, finalStep, checkers)) {
         return;
       }
       logChecker.finish();
       damagedLaneChecker.finish();
+      memberChecker.finish();
+      dropCopyCheckers.forEach(DropCopyChecker::finish);
       fixCheckers.forEach(
           checker -> checker.finish(logChecker.getBook().getOpenOrders(checker.getFirm())));
       digests.forEach(digest -> digest.checkIsPrefixOf(reference, Promise.P5));

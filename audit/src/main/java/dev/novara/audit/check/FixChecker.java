@@ -2,6 +2,7 @@ package dev.novara.audit.check;
 
 import dev.novara.audit.check.LogStep.Event;
 import dev.novara.audit.check.RunHistory.FixPeriod;
+import dev.novara.audit.fix.BinaryTrader;
 import dev.novara.audit.fix.FixMessage;
 import dev.novara.audit.fix.FixRecord;
 import dev.novara.audit.fix.Tag;
@@ -31,6 +32,8 @@ final class FixChecker implements Consumer<LogStep> {
     int totalQuantity;
     int filledQuantity;
     boolean isRemoved;
+    String clOrdId = "";
+    String account = "";
 
     int getLeavesQuantity() {
       return isRemoved ? 0 : Math.max(0, totalQuantity - filledQuantity);
@@ -44,6 +47,10 @@ final class FixChecker implements Consumer<LogStep> {
   private final long lastStep;
 
   private final @Nullable FixRestoreChecker restoreChecker;
+
+  /** Is null unless the firm also uses the binary protocol. */
+  private final @Nullable BinaryOrderChecker binaryChecker;
+
   private final List<Outage> gatewayOutages;
   private final Findings findings;
   private final Map<String, FixMessage> requestsById = new HashMap<>();
@@ -66,6 +73,11 @@ final class FixChecker implements Consumer<LogStep> {
         history.listEarlierRecords(period, record.firm()).isEmpty()
             ? null
             : new FixRestoreChecker(record, period, history, findings);
+    List<BinaryTrader.Result> binaryResults = history.binaryResults.get(record.firm());
+    binaryChecker =
+        binaryResults == null
+            ? null
+            : new BinaryOrderChecker(record.firm(), binaryResults, findings);
     this.record = record;
     this.findings = findings;
   }
@@ -78,6 +90,9 @@ final class FixChecker implements Consumer<LogStep> {
   public void accept(LogStep step) {
     if (restoreChecker != null) {
       restoreChecker.addStep(step);
+    }
+    if (binaryChecker != null) {
+      binaryChecker.addStep(step);
     }
     if (step.step() < firstStep || step.step() > lastStep) {
       return;
@@ -122,6 +137,12 @@ final class FixChecker implements Consumer<LogStep> {
       if (restoreChecker != null && restoreChecker.consumeEarlierOrderReport(message)) {
         continue;
       }
+      if (binaryChecker != null
+          && message.getType().equals("8")
+          && message.get(Tag.CL_ORD_ID).isEmpty()) {
+        checkBinaryOrderReport(binaryChecker, message);
+        continue;
+      }
       checkAnswerCount(message);
       unansweredIds.remove(message.get(Tag.CL_ORD_ID));
       if (message.getType().equals("8") || message.getType().equals("9")) {
@@ -135,6 +156,13 @@ final class FixChecker implements Consumer<LogStep> {
         repeatFilter.getHeartbeatConfirmedCount());
     if (restoreChecker != null) {
       restoreChecker.finish();
+    }
+    if (binaryChecker != null) {
+      binaryChecker.finish();
+      restingOrders =
+          restingOrders.stream()
+              .filter(order -> !binaryChecker.hasOrder(order.clientOrderId()))
+              .toList();
     }
     unansweredIds.forEach(id -> report("no answer to " + requestsById.get(id)));
     executionBalances.forEach(
@@ -167,12 +195,25 @@ final class FixChecker implements Consumer<LogStep> {
     }
   }
 
+  private void checkBinaryOrderReport(BinaryOrderChecker checker, FixMessage message) {
+    checkExecIdIsNew(message);
+    checker.checkReport(message);
+    if (message.get(Tag.EXEC_TYPE).equals("F")) {
+      removeExecution(
+          message.getLong(Tag.SECONDARY_ORDER_ID), message.getInt(Tag.SIDE) - 1, message);
+    }
+  }
+
+  private void checkExecIdIsNew(FixMessage message) {
+    if (!execIds.add(message.get(Tag.EXEC_ID))) {
+      report("the ExecID is repeated: " + message);
+    }
+  }
+
   private void checkReport(FixMessage message) {
     String execType = message.get(Tag.EXEC_TYPE);
-    if (message.getType().equals("8")
-        && !execType.equals("I")
-        && !execIds.add(message.get(Tag.EXEC_ID))) {
-      report("the ExecID is repeated: " + message);
+    if (message.getType().equals("8") && !execType.equals("I")) {
+      checkExecIdIsNew(message);
     }
     if (execType.equals("0")
         && ordersByOrderId.put(message.get(Tag.ORDER_ID), new Order()) != null) {
@@ -196,7 +237,7 @@ final class FixChecker implements Consumer<LogStep> {
     boolean hasQuantities =
         message.getType().equals("8")
             && (isLive || ordersByOrderId.containsKey(message.get(Tag.ORDER_ID)));
-    if (LIVE_STATUSES.contains(message.get(Tag.ORD_STATUS)) != isLive
+    if (hasLiveStatus(message) != isLive
         || (hasQuantities
             && (message.getInt(Tag.LEAVES_QTY) != order.getLeavesQuantity()
                 || message.getInt(Tag.CUM_QTY) != order.filledQuantity))) {
@@ -229,6 +270,8 @@ final class FixChecker implements Consumer<LogStep> {
       }
     }
     order.bookOrderId = message.getLong(Tag.SECONDARY_ORDER_ID);
+    order.clOrdId = id;
+    order.account = request.fields().getOrDefault(Tag.ACCOUNT, order.account);
     order.side = request.getInt(Tag.SIDE) - 1;
     order.price = request.getInt(Tag.PRICE);
     order.totalQuantity = request.getInt(Tag.ORDER_QTY);
@@ -241,22 +284,30 @@ final class FixChecker implements Consumer<LogStep> {
       report(message + " fills more than the " + order.getLeavesQuantity() + " left");
     }
     order.filledQuantity += quantity;
-    if (getStep(message) > lastStep) {
-      return;
+    if (!message.get(Tag.CL_ORD_ID).equals(order.clOrdId)
+        || !message.get(Tag.ACCOUNT).equals(order.account)) {
+      report(
+          "%s is a fill of the ClOrdID '%s' and the Account '%s'"
+              .formatted(message, order.clOrdId, order.account));
     }
+    if (message.getStep() <= lastStep) {
+      removeExecution(order.bookOrderId, order.side, message);
+    }
+  }
+
+  private void removeExecution(long bookOrderId, int side, FixMessage fill) {
     addExecution(
         new Execution(
-            order.bookOrderId,
-            order.side,
-            message.getInt(Tag.LAST_PX),
-            quantity,
-            message.getInt(Tag.LAST_LIQUIDITY_IND) == 1),
+            bookOrderId,
+            side,
+            fill.getInt(Tag.LAST_PX),
+            fill.getInt(Tag.LAST_QTY),
+            fill.getInt(Tag.LAST_LIQUIDITY_IND) == 1),
         -1);
   }
 
-  /** An ExecID starts with its step. */
-  static long getStep(FixMessage report) {
-    return Long.parseLong(report.get(Tag.EXEC_ID).split("-", 2)[0]);
+  static boolean hasLiveStatus(FixMessage report) {
+    return LIVE_STATUSES.contains(report.get(Tag.ORD_STATUS));
   }
 
   private void addExecution(Execution execution, int count) {

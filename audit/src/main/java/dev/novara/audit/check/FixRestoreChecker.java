@@ -82,7 +82,7 @@ final class FixRestoreChecker {
       checkNewReport(message);
     } else if (!message.get(Tag.POSS_RESEND).equals("Y")) {
       reportViolation("a repeat has no PossResend: " + message);
-    } else if (original != null && FixChecker.getStep(message) > restoredStep) {
+    } else if (original != null && message.getStep() > restoredStep) {
       reportViolation("the restore has removed the step of " + message);
     }
     return true;
@@ -100,7 +100,7 @@ final class FixRestoreChecker {
 
   /** With the step 0, the gateway rejects a request that the backup has as pending. */
   private void checkNewReport(FixMessage message) {
-    long step = FixChecker.getStep(message);
+    long step = message.getStep();
     if (step == 0 || step > Math.max(lastStep, restoredStep)) {
       return;
     }

@@ -16,6 +16,8 @@ public enum Promise {
   DISCONNECT("cancel on disconnect"),
   RESTORE("a restore keeps the backup's final steps, and no client overlooks the lost ones"),
   FIX("each FIX firm's orders and executions, from its reports alone, equal the log's"),
+  DROP_COPY("each drop copy has exactly its firm's final trades"),
+  MEMBERS("a member change reaches every server, and the changed one serves"),
   RECOVERY("no process fails, and service resumes by itself");
 
   private final String description;

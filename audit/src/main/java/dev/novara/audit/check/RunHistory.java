@@ -1,9 +1,12 @@
 package dev.novara.audit.check;
 
+import dev.novara.audit.fix.BinaryTrader;
+import dev.novara.audit.fix.DropCopyRecord;
 import dev.novara.audit.fix.FixMessage;
 import dev.novara.audit.fix.FixRecord;
 import dev.novara.audit.record.Entry;
 import dev.novara.protocol.ControlStep;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +43,16 @@ public final class RunHistory {
 
   /** Closed before the check. */
   public final List<FeedObserver> observers = new ArrayList<>();
+
+  /** By FIX firm that also uses the binary protocol, the final results of its binary client. */
+  public final Map<Integer, List<BinaryTrader.Result>> binaryResults = new HashMap<>();
+
+  public final List<DropCopyRecord> dropCopies = new ArrayList<>();
+
+  /** The gateways' tick sizes before that of the cluster file. No trade has one of them. */
+  public final List<BigDecimal> earlierTickSizes = new ArrayList<>();
+
+  public final List<MemberChecker.Change> memberChanges = new ArrayList<>();
 
   final List<FixPeriod> fixPeriods = new ArrayList<>();
 

@@ -56,7 +56,7 @@ public final class TradeRecordChecker {
                 report.get(Tag.SECONDARY_EXEC_ID),
                 report.getInt(Tag.LAST_LIQUIDITY_IND) == 1 ? "maker" : "taker"),
             new Fill(
-                FixChecker.getStep(report),
+                report.getStep(),
                 report.get(Tag.LAST_PX),
                 report.get(Tag.LAST_QTY),
                 report.get(Tag.ACCOUNT),

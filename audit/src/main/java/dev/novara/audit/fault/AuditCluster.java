@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
@@ -381,6 +382,14 @@ final class AuditCluster implements AutoCloseable {
     Path file = directory.resolve(processName + ".toml");
     EditableToml.writeTree(file, copy);
     return file;
+  }
+
+  /** Changes the cluster file of {@code server}. In a spinning cluster, it has none of its own. */
+  void editClusterFile(ManagedProcess server, Consumer<ObjectNode> editor) throws IOException {
+    Path file = directory.resolve(server.getName() + ".toml");
+    ObjectNode tree = EditableToml.readTree(file);
+    editor.accept(tree);
+    EditableToml.writeTree(file, tree);
   }
 
   private void addGatewayProxies(Route route, ObjectNode gateway) throws IOException {

@@ -4,6 +4,7 @@ import dev.novara.audit.check.Findings;
 import dev.novara.audit.check.Promise;
 import dev.novara.audit.fix.FixFirm;
 import dev.novara.audit.fix.FixRecord;
+import dev.novara.audit.record.Venue;
 import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,6 +32,24 @@ final class FixFirms {
         firms.add(new FixFirm(firm, config.gateways(), seed));
       }
     }
+  }
+
+  /** Every second firm uses large ids. A bind would end a firm's cancel on disconnect. */
+  void enableBinaryPeriods() {
+    for (int index = 0; index < firms.size(); index++) {
+      if (!Venue.hasCancelOnDisconnect(firms.get(index).getFirm())) {
+        firms.get(index).enableBinaryPeriods(index % 2 == 1);
+      }
+    }
+  }
+
+  List<FixFirm> listFirms() {
+    return List.copyOf(firms);
+  }
+
+  /** Waits until each firm has logged on once more. */
+  void waitForLogons(WaitAction action) throws IOException, InterruptedException {
+    waitForCounts(FixFirm::getLogonCount, 1, action, "no Logon confirmed without faults");
   }
 
   void start() {

@@ -44,6 +44,7 @@ final class ManagedProcess {
   private int stopCount;
   private boolean isPaused;
   private boolean hasDamagedLane;
+  private boolean isRetiring;
   private boolean wasStartedOnFullDisk;
   private long startNanos;
 
@@ -85,6 +86,11 @@ final class ManagedProcess {
   /** Lets this client exit because its lane's files are truncated or detached. */
   void permitDamagedLane() {
     hasDamagedLane = true;
+  }
+
+  /** While {@code isRetiring}, it may exit by itself, and is then not started again. */
+  void setRetiring(boolean isRetiring) {
+    this.isRetiring = isRetiring;
   }
 
   boolean isAlive() {
@@ -199,7 +205,7 @@ final class ManagedProcess {
    */
   void restartIfExited() throws IOException {
     ChildProcess current = process;
-    if (current == null || current.isAlive() || getControl(Control.DISK_FULL) != 0) {
+    if (current == null || current.isAlive() || isRetiring || getControl(Control.DISK_FULL) != 0) {
       return;
     }
     if (hasCrashedOnRequest()) {

@@ -100,6 +100,21 @@ public final class RunCommand implements Callable<Integer> {
   private boolean hasGateway;
 
   @Option(
+      names = "--drop-copy",
+      description = "With --fix: changes the tick size, and then records a drop copy of each firm.")
+  private boolean hasDropCopies;
+
+  @Option(
+      names = "--mixed",
+      description = "With --fix: the firms also use the binary protocol between their sessions.")
+  private boolean hasMixedFirms;
+
+  @Option(
+      names = "--members",
+      description = "With --fix: replaces or removes a server, or rotates its key, in each wave.")
+  private boolean hasMemberChanges;
+
+  @Option(
       names = "--remote",
       description = "Adds two network lanes, whose firms each trade through two gateways.")
   private boolean hasRemoteFirms;
@@ -142,6 +157,14 @@ public final class RunCommand implements Callable<Integer> {
     }
     if (isShort && (hasGateway || hasRemoteFirms)) {
       throw new NovaraException("--short excludes --fix and --remote");
+    }
+    if ((hasDropCopies || hasMixedFirms || hasMemberChanges)
+        && (!hasGateway || isSpinning || isRestoring || oldInstallation != null)) {
+      throw new NovaraException(
+          "--drop-copy, --mixed and --members need --fix, and exclude --spin, --restore and --upgrade-from");
+    }
+    if (hasMemberChanges && isPruning) {
+      throw new NovaraException("--members excludes --prune");
     }
     int failureCount = 0;
     for (long seed = firstSeed; seed < firstSeed + runCount; seed++) {
@@ -276,6 +299,7 @@ public final class RunCommand implements Callable<Integer> {
         history.observers.forEach(FeedObserver::close);
         gateway.stopFirms();
       }
+      gateway.stopDropCopies();
       RandomFaultInjector.log("checking");
       check.check(cluster.recordDirectory, history);
       TradeRecordChecker.checkTrades(
@@ -307,6 +331,17 @@ public final class RunCommand implements Callable<Integer> {
     var injector =
         new RandomFaultInjector(
             cluster, check, diskDamage, seed, faultGapMillis, history.outages, findings);
+    var members =
+        new MemberScenario(cluster, check, injector, diskDamage, gateway, history, seed, findings);
+    if (hasMemberChanges) {
+      members.createKeyDirectories();
+    }
+    if (hasDropCopies) {
+      gateway.setFirstTickSize();
+    }
+    if (hasMixedFirms) {
+      gateway.getFirms().enableBinaryPeriods();
+    }
     cluster.startServers();
     if (oldInstallation == null) {
       injector.waitUntilReplicasAreSynced();
@@ -314,13 +349,18 @@ public final class RunCommand implements Callable<Integer> {
     if (!cluster.waitUntilHealthy(RECOVERY_TIMEOUT)) {
       throw new NovaraException("the new cluster did not become healthy; see " + cluster.directory);
     }
+    if (hasDropCopies) {
+      gateway.changeTickSize();
+      gateway.startDropCopies();
+    } else {
+      gateway.getFirms().start();
+    }
     cluster.startRecorders(seed, chooseLoad(), hasCClient);
     for (int lane = 0; lane < Venue.fromConfig(cluster.getConfig()).getClientCount(); lane++) {
       if (!cluster.hasFixGateway() || lane != cluster.getUncheckedLane()) {
         history.clientOutages.put(lane, cluster.getRecorder(lane).getOutages());
       }
     }
-    gateway.getFirms().start();
     if (oldInstallation != null) {
       new UpgradeScenario(cluster, check, injector, history).run(seed % 2 == 0);
     }
@@ -365,7 +405,7 @@ public final class RunCommand implements Callable<Integer> {
         1_000L * (durationSeconds != null ? durationSeconds : isShort ? 8 : isSpinning ? 12 : 40);
     for (long millis = 0; millis < durationMillis; millis += RandomFaultInjector.WAVE_MILLIS) {
       gateway.waitForTraffic();
-      if (!injector.runWave(kinds)) {
+      if (!(hasMemberChanges ? members.runWave(kinds) : injector.runWave(kinds))) {
         break;
       }
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** One firm's thread. It trades, and breaks, ends, resets and rewinds its session at random. */
 public final class FixFirm {
@@ -18,6 +19,8 @@ public final class FixFirm {
   public enum Stage {
     /** Only new orders, for an earlier release. */
     PLAIN,
+    /** Only Logons. */
+    SILENT,
     RANDOM,
     /** No more requests. */
     IDLE,
@@ -35,6 +38,9 @@ public final class FixFirm {
   private volatile boolean isStopping;
   private volatile int probeCount;
   private volatile int acceptedCount;
+  private volatile int logonCount;
+  private @Nullable BinaryTrader binaryTrader;
+  private boolean isBinaryPeriodDue;
   private boolean hasLoggedOut;
   private String probeId = "";
   private long requestNanos;
@@ -54,7 +60,7 @@ public final class FixFirm {
             new SplittableRandom(~seed << 12 ^ firm),
             this::addReport,
             record.sessionViolations()::add,
-            record::addLogon);
+            this::addLogon);
     random = new SplittableRandom(seed << 12 ^ firm);
     generator = new FixRequestGenerator(random, idPrefix);
   }
@@ -64,6 +70,25 @@ public final class FixFirm {
     var successor = new FixFirm(record.firm(), gateways, seed, "restore" + seed + "-");
     successor.session.continueAfterRestore(session);
     return successor;
+  }
+
+  /** Makes it use the binary protocol before some of its Logons. Call it before the start. */
+  public void enableBinaryPeriods(boolean hasLargeIds) {
+    binaryTrader = new BinaryTrader(record.firm(), gateways, random, hasLargeIds);
+    isBinaryPeriodDue = true;
+  }
+
+  public int getFirm() {
+    return record.firm();
+  }
+
+  /** Returns null if it uses only FIX. Call it after the stop. */
+  public @Nullable List<BinaryTrader.Result> getBinaryResults() {
+    return binaryTrader == null ? null : binaryTrader.getResults();
+  }
+
+  public int getLogonCount() {
+    return logonCount;
   }
 
   public void start() {
@@ -96,12 +121,19 @@ public final class FixFirm {
         !isStopping || (!probeId.isEmpty() && remainingCount-- > 0); ) {
       try {
         if (!session.isConnected()) {
+          if (binaryTrader != null
+              && stage == Stage.RANDOM
+              && (isBinaryPeriodDue || random.nextInt(3) == 0)) {
+            isBinaryPeriodDue = false;
+            binaryTrader.runPeriod(() -> isStopping);
+          }
           LockSupport.parkNanos(random.nextLong(20_000_000, 200_000_000));
           session.logOn(stage != Stage.PLAIN && random.nextInt(3) == 0);
         }
         session.receiveMessages(random.nextInt(1, 200));
         if (session.isReady()
             && !isStopping
+            && stage != Stage.SILENT
             && System.nanoTime() - requestNanos > REQUEST_PERIOD_NANOS) {
           requestNanos = System.nanoTime();
           sendNext();
@@ -119,6 +151,8 @@ public final class FixFirm {
   private void sendNext() throws IOException {
     if (stage == Stage.PLAIN) {
       sendRequest(generator.drawPlainOrder(), false);
+    } else if (stage == Stage.RANDOM && isBinaryPeriodDue) {
+      session.logOut(false);
     } else if (stage == Stage.RANDOM) {
       sendRandomMessages();
     } else if (probeId.isEmpty() && stage == Stage.DRAINING && !hasLoggedOut) {
@@ -152,9 +186,23 @@ public final class FixFirm {
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes the counts.
+  private void addLogon(
+      long logonRequestNanos,
+      long replyNanos,
+      FixRecord.LogonKind kind,
+      int gatewayIndex,
+      long confirmedCount) {
+    record.addLogon(logonRequestNanos, replyNanos, kind, gatewayIndex, confirmedCount);
+    logonCount++;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes the counts.
   private void addReport(FixMessage report) {
     record.reports().add(report);
     acceptedCount += report.get(Tag.EXEC_TYPE).equals("0") ? 1 : 0;
+    if (binaryTrader != null && report.get(Tag.EXEC_TYPE).matches("[05]")) {
+      binaryTrader.addTarget(report.getLong(Tag.SECONDARY_ORDER_ID));
+    }
     if (!probeId.isEmpty() && report.get(Tag.CL_ORD_ID).equals(probeId)) {
       if (report.get(Tag.EXEC_TYPE).equals("0")) {
         probeCount++;

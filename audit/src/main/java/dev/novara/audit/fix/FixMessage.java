@@ -41,7 +41,11 @@ public record FixMessage(Map<Integer, String> fields) {
   }
 
   static String formatNow() {
-    return TIME_FORMAT.format(Instant.now());
+    return formatTime(Instant.now());
+  }
+
+  public static String formatTime(Instant time) {
+    return TIME_FORMAT.format(time);
   }
 
   /** Returns an empty string for an absent tag. */
@@ -60,6 +64,11 @@ public record FixMessage(Map<Integer, String> fields) {
 
   public String getType() {
     return get(Tag.MSG_TYPE);
+  }
+
+  /** Returns the step with which the ExecID starts. */
+  public long getStep() {
+    return Long.parseLong(get(Tag.EXEC_ID).split("-", 2)[0]);
   }
 
   boolean isSet(int tag) {

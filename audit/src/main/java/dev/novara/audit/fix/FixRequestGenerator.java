@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
 
 /** Draws one firm's requests without waiting for any answer, so replaces form chains. */
 final class FixRequestGenerator {
-  private static final int MID_PRICE = 10_000;
+  static final int MID_PRICE = 10_000;
   private static final int TARGET_COUNT = 12;
 
   private final RandomGenerator random;

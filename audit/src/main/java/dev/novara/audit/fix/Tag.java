@@ -43,9 +43,11 @@ public final class Tag {
   public static final int SECONDARY_EXEC_ID = 527;
   public static final int MASS_CANCEL_REQUEST_TYPE = 530;
   public static final int PASSWORD = 554;
+  public static final int TRADE_REPORT_ID = 571;
   public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
   public static final int LAST_LIQUIDITY_IND = 851;
   public static final int CANCEL_ON_DISCONNECT = 7001;
+  public static final int FIRST_STEP = 7007;
 
   private Tag() {}
 }

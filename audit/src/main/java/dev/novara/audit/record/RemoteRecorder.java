@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,15 +61,7 @@ final class RemoteRecorder implements Recorder {
     this.load = load;
     Venue venue = Venue.fromConfig(cluster);
     int firm = venue.getFirms(clientIndex)[0];
-    Path gatewayDirectory = cluster.gateways().getFirst().directory();
-    config =
-        RemoteConfig.parse(
-            cluster.gateways().stream()
-                .map(gateway -> gateway.host() + ":" + gateway.binaryPort())
-                .collect(Collectors.joining(",")),
-            gatewayDirectory.resolve("tls.crt").toString(),
-            firm,
-            gatewayDirectory.resolve("passwords/firm" + firm + ".password").toString());
+    config = RemoteConfigs.createConfig(cluster.gateways(), firm);
     disconnectTimeout = Duration.ofNanos(venue.finalityBoundNanos()).plusMillis(200);
     checkpointFile = RecordCommand.getCheckpointFile(directory, clientIndex);
     record = new RecordFile(RecordFile.getPath(directory, clientIndex));
