@@ -9,7 +9,15 @@
  * election.pml has the promises and votes. Here every election sees all five disks, as one after a
  * restore must, and tolerates two that count as empty. It can be interrupted after any grant, and
  * each grant and append can reach any replica in any order.
+ *
+ * With the option MIXED_IDS, a sequencer of release 0.6.0 has finalized a step of the second restore.
+ * It has left the ids as they were, so each disk has one of either restore. A replica with that
+ * restore's first epoch is a member, and keeps its state, whatever its id is.
  */
+
+#ifdef EMPTY_HOLDERS
+#define MIXED_IDS
+#endif
 
 #ifndef FAULTS
 #define FAULTS 2 /* disks that are wiped, rolled back, restored again or from the first restore */
@@ -82,6 +90,38 @@ inline selectId() {
   skip
 }
 
+#ifdef MIXED_IDS
+#define isHolder(x) (disks[x].firstEpoch == SECOND)
+
+/* Each entry is that of the first holder that has one. */
+inline mergeHolderIds() {
+  selectedId = 0;
+  for (i : 0 .. REPLICAS - 1) {
+    for (j : 0 .. REPLICAS - 1) {
+      selectedId = selectedId |
+        (isHolder(i) && entryOf(selectedId, j) == NONE -> createId(j, entryOf(disks[i].id, j)) : 0)
+    }
+  }
+  skip
+}
+
+inline beginElection() {
+  mergeHolderIds();
+  memberCount = 0;
+  for (i : 0 .. REPLICAS - 1) {
+    compareIds(disks[i].id, selectedId);
+    disks[i].isMember = isHolder(i) || !idsDiffer && !disks[i].hasSteps;
+    memberCount = memberCount + (disks[i].isMember && !disks[i].isEmpty)
+  }
+  electedId = selectedId;
+  lacksQuorum = memberCount < QUORUM;
+  assert(!lacksQuorum);
+  grantMask = 0;
+  isLeading = false
+}
+#else
+#define isHolder(x) false
+
 inline beginElection() {
   selectId();
   memberCount = 0;
@@ -104,6 +144,7 @@ inline beginElection() {
   grantMask = 0;
   isLeading = false
 }
+#endif
 
 inline grantEpoch() {
   compareIds(self.id, electedId);
@@ -114,7 +155,9 @@ inline grantEpoch() {
 inline adoptLog() {
   losesFinalStep = isStepFinal;
   for (i : 0 .. REPLICAS - 1) {
-    adoptsFirstRestore = adoptsFirstRestore || disks[i].isMember && disks[i].firstEpoch == FIRST;
+    /* A holder's log is higher than that of any other member. */
+    adoptsFirstRestore = adoptsFirstRestore ||
+      disks[i].isMember && disks[i].firstEpoch == FIRST && (disks[i].hasSteps || sumOverReplicas(isHolder) == 0);
     losesFinalStep = losesFinalStep && !(disks[i].isMember && hasSecondSteps(i))
   }
   assert(!adoptsFirstRestore);
@@ -125,7 +168,11 @@ inline adoptLog() {
 /* A replica stores another id only after it has truncated the blocks of its own. */
 inline joinEpoch() {
   compareIds(self.id, electedId);
+#ifdef EMPTY_HOLDERS
   self.isEmpty = self.isEmpty || idsDiffer;
+#else
+  self.isEmpty = self.isEmpty || idsDiffer && !isHolder(r);
+#endif
 #ifndef STORE_ID_BEFORE_TRUNCATION
   self.firstEpoch = (self.firstEpoch == FIRST -> NONE : self.firstEpoch);
 #endif
@@ -154,6 +201,20 @@ active proctype cluster() {
     }
     skip
   }
+#ifdef MIXED_IDS
+  atomic {
+    for (r : 0 .. REPLICAS - 1) {
+      self.firstEpoch = SECOND;
+      self.hasSteps = 1;
+      if
+      :: skip
+      :: self.id = FIRST_ID
+      fi
+    }
+    r = 0;
+    isStepFinal = true
+  }
+#endif
 end:
   do
   :: atomic {

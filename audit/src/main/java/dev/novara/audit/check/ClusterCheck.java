@@ -86,6 +86,9 @@ public final class ClusterCheck {
               .collect(Collectors.toSet());
       var controlChecker =
           new ControlChecker(cluster.limits(), history.confirmedControls, tickSizeCodes, findings);
+      if (history.hasMemberCommands) {
+        controlChecker.permitFlushProbes();
+      }
       var logChecker =
           new LogChecker(venue, lanes, controlChecker, this::getHostIndex, history, findings);
       var damagedLaneChecker =

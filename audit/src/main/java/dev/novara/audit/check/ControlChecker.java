@@ -21,6 +21,7 @@ final class ControlChecker {
   private final Set<Long> tickSizeCodes;
   private final Findings findings;
   private long loggedTickSizeCode;
+  private boolean permitsFlushProbes;
   private @Nullable ControlStep lastControl;
 
   /** The step with which this release repeats the band that an earlier one has set. */
@@ -39,7 +40,15 @@ final class ControlChecker {
         (limit, value) -> missingInitialLimits.add(ControlStep.createVenueLimit(limit, value)));
   }
 
+  /** A change of a replica logs the addition of firm 0, to see that the others flush it. */
+  void permitFlushProbes() {
+    permitsFlushProbes = true;
+  }
+
   void checkControl(long step, ControlStep control) {
+    if (permitsFlushProbes && control.equals(ControlStep.create(ControlKind.ADD_FIRM, 0))) {
+      return;
+    }
     if (control.kind() == ControlKind.MOVE_PRICE_BAND || control.kind() == ControlKind.NO_OP) {
       return;
     }

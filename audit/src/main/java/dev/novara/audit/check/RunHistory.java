@@ -71,6 +71,7 @@ public final class RunHistory {
   public long releaseStartNanos = Long.MAX_VALUE;
 
   public boolean isPruned;
+  public boolean hasMemberCommands;
 
   /** Call it before the restore that ends the sessions is added. */
   public void addFixRecords(List<FixRecord> records, long firstStep) {

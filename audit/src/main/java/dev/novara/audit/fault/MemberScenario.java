@@ -87,6 +87,7 @@ final class MemberScenario {
     String command = "member " + operation.subcommand + " " + server.getName();
     boolean isRotation = operation.subcommand.equals("rotate-key");
     injector.waitUntilReplicasAreSynced();
+    history.hasMemberCommands = true;
     server.setRetiring(!isRotation);
     long delayMillis = random.nextLong(RandomFaultInjector.WAVE_MILLIS / 2);
     Future<Boolean> firstAttempt =

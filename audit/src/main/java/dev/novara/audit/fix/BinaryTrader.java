@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * replaces their orders. Its ids continue the firm's last one, which a lost FIX request may have.
  */
 public final class BinaryTrader {
-  private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_REQUEST_COUNT = 30;
   private static final int TARGET_COUNT = 16;
 
@@ -68,19 +68,21 @@ public final class BinaryTrader {
     targetIds.add(bookOrderId);
   }
 
-  /** Binds the firm if it can, trades, and closes once each request has its outcome. */
-  void runPeriod(BooleanSupplier isStopping) {
+  /** Trades, and closes once each request has its outcome. Returns false if it could not bind. */
+  boolean runPeriod(BooleanSupplier isStopping) {
     try (RemoteClient client = tryOpenClient()) {
+      if (client == null) {
+        return false;
+      }
       long deadlineNanos = System.nanoTime() + CONNECT_TIMEOUT_NANOS;
-      while (client != null && client.getConnectionState() != ConnectionState.CONNECTED) {
+      while (client.getConnectionState() != ConnectionState.CONNECTED) {
         if (System.nanoTime() > deadlineNanos) {
-          return;
+          return false;
         }
         pollClient(client);
       }
-      if (client != null) {
-        sendRequests(client, isStopping);
-      }
+      sendRequests(client, isStopping);
+      return true;
     }
   }
 

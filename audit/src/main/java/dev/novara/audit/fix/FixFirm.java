@@ -40,7 +40,10 @@ public final class FixFirm {
   private volatile int acceptedCount;
   private volatile int logonCount;
   private @Nullable BinaryTrader binaryTrader;
+
+  /** The first orders of the stage {@code RANDOM} are binary ones. */
   private boolean isBinaryPeriodDue;
+
   private boolean hasLoggedOut;
   private String probeId = "";
   private long requestNanos;
@@ -124,8 +127,7 @@ public final class FixFirm {
           if (binaryTrader != null
               && stage == Stage.RANDOM
               && (isBinaryPeriodDue || random.nextInt(3) == 0)) {
-            isBinaryPeriodDue = false;
-            binaryTrader.runPeriod(() -> isStopping);
+            isBinaryPeriodDue &= !binaryTrader.runPeriod(() -> isStopping);
           }
           LockSupport.parkNanos(random.nextLong(20_000_000, 200_000_000));
           session.logOn(stage != Stage.PLAIN && random.nextInt(3) == 0);

@@ -21,6 +21,8 @@ final class LaneMonitorTest {
   private long nowNanos = 1L << 50;
   private long lastStep = 7;
   private long finalStep = 7;
+  private int boundNanos = 5_000;
+  private int minDelayNanos;
   private LaneMonitor monitor = new LaneMonitor(_ -> requestCount, _ -> isCutoffCurrent, 0);
 
   @Test
@@ -89,10 +91,17 @@ final class LaneMonitorTest {
     assertThat(sendRefusedRequests(0, 20_000, 60)).isEqualTo(Stall.REQUESTS);
   }
 
+  @Test
+  void refusedRequestsAreAStallIfASleepingMonitorSeesEachOneMillisecondLate() {
+    boundNanos = 20_000_000;
+    minDelayNanos = 1_000_000;
+    assertThat(sendRefusedRequests(0, minDelayNanos, 30)).isEqualTo(Stall.REQUESTS);
+  }
+
   /** The monitor's duty cycle follows each request after a random time up to maxDelayNanos. */
   private Stall sendRefusedRequests(long errorMicros, int maxDelayNanos, int requestLimit) {
     var random = new Random(1);
-    var settings = new LaneSettings(new VenueSettings(2, 2, 10), 2, 5_000, 10_000_000, 4);
+    var settings = new LaneSettings(new VenueSettings(2, 2, 10), 2, boundNanos, Math.max(10_000_000, 2 * boundNanos), 4);
     try (Arena arena = Arena.ofConfined()) {
       SharedMemory memory = SharedMemory.DIRECT;
       long[] addresses = LaneLayout.allocateLanes(arena, settings);
@@ -107,7 +116,7 @@ final class LaneMonitorTest {
         long slot = addresses[1] + LaneLayout.getRingOffset(settings, 1) + slotOffset;
         memory.putLong(slot + LaneLayout.TIMESTAMP_OFFSET, nowNanos + errorMicros * 1_000);
         memory.putLong(addresses[1] + LaneLayout.getTailOffset(1), requestCount);
-        laneMonitor.sampleTails(lastStep, nowNanos + random.nextInt(maxDelayNanos + 1));
+        laneMonitor.sampleTails(lastStep, nowNanos + random.nextInt(minDelayNanos, maxDelayNanos + 1));
         stall = laneMonitor.findStall(true, lastStep, finalStep, nowNanos);
       }
       return stall;
