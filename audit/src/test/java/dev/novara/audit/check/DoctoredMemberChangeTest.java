@@ -6,6 +6,8 @@ import dev.novara.audit.check.LogStep.Outcome;
 import dev.novara.audit.check.MemberChecker.Change;
 import dev.novara.audit.check.MemberChecker.Role;
 import dev.novara.audit.record.Request;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import java.util.List;
@@ -41,6 +43,20 @@ class DoctoredMemberChangeTest {
     Map<String, Long> versions = Map.of("replica0", 2L, "gateway1", 1L);
     assertThat(checkChange(new Change("", Role.REPLICA, 0, 2, versions, 1, 3)))
         .containsExactly(Promise.MEMBERS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, true", "true, 1, false", "false, 0, false"})
+  void onlyAMemberCommandMayAddAFirmAndOnlyFirm0(
+      boolean hasMemberCommands, int firm, boolean isAccepted) {
+    var findings = new Findings();
+    var checker = new ControlChecker(Map.of(), List.of(), Set.of(), findings);
+    if (hasMemberCommands) {
+      checker.permitFlushProbes();
+    }
+    checker.checkControl(2, ControlStep.create(ControlKind.ADD_FIRM, firm));
+    assertThat(findings.getBrokenPromises())
+        .isEqualTo(isAccepted ? Set.of() : Set.of(Promise.CONTROLS));
   }
 
   private static Set<Promise> checkChange(Change change) {
