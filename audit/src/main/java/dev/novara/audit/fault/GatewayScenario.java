@@ -69,7 +69,9 @@ final class GatewayScenario {
     }
   }
 
-  /** Gives the gateways another tick size until {@link #changeTickSize}. Call it before they start. */
+  /**
+   * Gives the gateways another tick size until {@link #changeTickSize}. Call it before they start.
+   */
   void setFirstTickSize() throws IOException {
     history.earlierTickSizes.add(FIRST_TICK_SIZE);
     writeTickSize(FIRST_TICK_SIZE);
@@ -97,7 +99,9 @@ final class GatewayScenario {
     }
   }
 
-  /** Call it after {@link #stopFirms}. The checker reports a fill that is missing at the timeout. */
+  /**
+   * Call it after {@link #stopFirms}. The checker reports a fill that is missing at the timeout.
+   */
   void stopDropCopies() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + RunCommand.RECOVERY_TIMEOUT.toNanos();
     for (FixRecord record : history.listFixRecords()) {

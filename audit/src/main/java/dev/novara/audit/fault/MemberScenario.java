@@ -159,7 +159,8 @@ final class MemberScenario {
     List<ManagedProcess> stoppedServers = role == Role.REPLICA ? others.subList(0, 2) : others;
     Map<String, Long> storedVersions = new TreeMap<>();
     listMembers()
-        .forEach(member -> storedVersions.put(member.getName(), readVersion(getKeyDirectory(member))));
+        .forEach(
+            member -> storedVersions.put(member.getName(), readVersion(getKeyDirectory(member))));
     log("probing " + server.getName());
     ManagedProcess.killAll(stoppedServers);
     long firstStep = findFlushedStep() + 1;
@@ -229,7 +230,9 @@ final class MemberScenario {
   }
 
   private List<ManagedProcess> listMembers() {
-    return cluster.getServers().stream().filter(server -> !cluster.guards.contains(server)).toList();
+    return cluster.getServers().stream()
+        .filter(server -> !cluster.guards.contains(server))
+        .toList();
   }
 
   private List<ManagedProcess> listServers(Role role) {

@@ -101,7 +101,9 @@ final class LaneMonitorTest {
   /** The monitor's duty cycle follows each request after a random time up to maxDelayNanos. */
   private Stall sendRefusedRequests(long errorMicros, int maxDelayNanos, int requestLimit) {
     var random = new Random(1);
-    var settings = new LaneSettings(new VenueSettings(2, 2, 10), 2, boundNanos, Math.max(10_000_000, 2 * boundNanos), 4);
+    var settings =
+        new LaneSettings(
+            new VenueSettings(2, 2, 10), 2, boundNanos, Math.max(10_000_000, 2 * boundNanos), 4);
     try (Arena arena = Arena.ofConfined()) {
       SharedMemory memory = SharedMemory.DIRECT;
       long[] addresses = LaneLayout.allocateLanes(arena, settings);
@@ -116,7 +118,8 @@ final class LaneMonitorTest {
         long slot = addresses[1] + LaneLayout.getRingOffset(settings, 1) + slotOffset;
         memory.putLong(slot + LaneLayout.TIMESTAMP_OFFSET, nowNanos + errorMicros * 1_000);
         memory.putLong(addresses[1] + LaneLayout.getTailOffset(1), requestCount);
-        laneMonitor.sampleTails(lastStep, nowNanos + random.nextInt(minDelayNanos, maxDelayNanos + 1));
+        laneMonitor.sampleTails(
+            lastStep, nowNanos + random.nextInt(minDelayNanos, maxDelayNanos + 1));
         stall = laneMonitor.findStall(true, lastStep, finalStep, nowNanos);
       }
       return stall;
