@@ -269,7 +269,7 @@ One of these testers read the changes to existing tests. It found no changed see
 - `UpgradeTest` overrides `onStepsRevoked`, and `ResumeCallbackTest` lost eight cases, because the default listener now throws there.
 - `FeedCommandsTest` accepts any count of archived segments.
 - The audit starts its faults only after the C client's first result, so none hits its first connection.
-- `LaneMonitorTest` has no case of a stall with a monitor that samples 1 ms late.
+- `LaneMonitorTest` has a monitor that samples 1 ms late only with the sleeping bound of 20 ms. With 5 µs, such a monitor sees no timely request, and reports no stall.
 
 ## The stale cache, beside a gateway that queries every replica
 
@@ -278,3 +278,41 @@ A gateway now asks all five for their status, so the script missed its precondit
 
 An adapted copy counts the data segments of each connection for 0.5 s, and selects the replicas that send at least two more than they receive. A status has one answer for each request, and a feed sent 8 to 10 segments for 2 or 3.
 The faults and the check are unchanged. The copy showed the bug on release 0.6.0 in its first attempt, and held in all five attempts on `c47fdbcd`.
+
+## A review of the changes to tests up to `c47fdbcd`
+
+A model that wrote none of them read these changes.
+
+| Change | Verdict |
+|---|---|
+| `51fb8136`, `97f53bc6` and `5894c87b` | They change no existing test. The first adds two, and the others add none, because an unchanged scenario had failed. |
+| `45887b38` replaces an expected failure of `NetworkRegistrationTest` | **Narrower.** The former test's second program was a FIX Logon, which the fix exempts. Its body still failed on `c47fdbcd`: after a gateway's exit, that Logon takes the firm from a client that polls at the other gateway. The new tests have only binary clients, and require the exact cause of the refusal. |
+| `bindInAPausedGatewayDoesNotReplaceALaterClient` ends its first client before the pause | As strict. Its assertions are unchanged, and `PlantedBugTest` requires it to find the old challenge. Without the change, the rebind timeout would let that challenge expire. |
+| `firmThatReturnsJustAfterItsCancelGetsNoOrderInBeforeItsNextBind` has 12 returns at varying phases, instead of 6 | Stricter. Its seed and its checks are unchanged. |
+
+Two checks stay as they are, because the stricter form depends on timing. A timed snapshot changes the count of segments in `FeedCommandsTest`. With an election timeout of 1 s, a stall of the host would be a failover in `HandoverCommandTest` and `RollingUpgradeTest`.
+
+Of the three election rules of `f9826562`, one now has a model: a replica with the first epoch keeps its state, whatever its restore id is. `FORMER_ENDS` already had the quorum with three damaged replicas, but no model selects an incarnation from them.
+The election that the operator forces past an unreadable block has none, because it gives up the property that the models assert.
+
+## Drop copies, mixed firms and member changes in the audit
+
+Each new scenario ran against the servers and the client library of `82712a5c`. For that, the audit's three references to the logged tick size were removed.
+
+| Option | Planted errors | On `82712a5c`, without faults |
+|---|---|---|
+| `--drop-copy` | 20 doctored records | A price of 100.05 instead of 10005, in the former tick size |
+| `--mixed` | 21 doctored records | No FIX report of the binary orders' fills. The run did not show the missing label of a large id. |
+| `--members` | 5 doctored records | A gateway that was removed and brought back served no order, although `status` was healthy. `trades` also had a replaced order's former labels. |
+
+The first run missed the wrong price. A firm's first bind had timed out, so its FIX orders had moved its ids beyond the range of that bug. A firm now repeats that bind until it succeeds.
+
+The runs on this release had four shared CPUs, at a load average of 120-240, and mostly a reduced `--load`. None found a wrong answer or a lost result.
+
+| Options besides `--fix` | Seed | Had | Result |
+|---|---:|---|---|
+| `--members --mixed --drop-copy` | 17 | 28 faults; a replaced replica, and three changes of gateways; 4,887 binary results; 52,190 copies | Passed |
+| `--mixed --drop-copy`, with the default load | 1 | 24 faults; 391 binary results; 7,898 copies | **Failed** its 90 s for 60 orders of each FIX firm; many were `stale` or `busy`. All checks of the data passed. |
+| `--members` | 1 | 50 faults; six changes of all three roles | **Failed**: the seventh command took over 90 s, and then succeeded. The checker also rejected the documented `add_firm` of firm 0, which it now permits. |
+| `--members --mixed --drop-copy` | 15 | Two lane directories; a replaced replica | **Failed** its wait for a healthy `status`, which was right. A recorder changes hosts after 1.5 s without a result, and one trading session was not ready within that time for 200 s, from before the first fault on. That the load caused this is likely, but not shown. |
+| The same | 12 | An election timeout of 150 ms, beside a second cluster | No verdict: I ended it before its first fault. |
