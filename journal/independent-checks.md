@@ -286,7 +286,7 @@ A model that wrote none of them read these changes.
 | Change | Verdict |
 |---|---|
 | `51fb8136`, `97f53bc6` and `5894c87b` | They change no existing test. The first adds two, and the others add none, because an unchanged scenario had failed. |
-| `45887b38` replaces an expected failure of `NetworkRegistrationTest` | **Narrower.** The former test's second program was a FIX Logon, which the fix exempts. Its body still failed on `c47fdbcd`: after a gateway's exit, that Logon takes the firm from a client that polls at the other gateway. The new tests have only binary clients, and require the exact cause of the refusal. |
+| `45887b38` replaces an expected failure of `NetworkRegistrationTest` | **Narrower.** The former test's second program was a FIX Logon, which the fix exempts. Its body still failed on `c47fdbcd`: after a gateway's exit, that Logon takes the firm from a client that polls at the other gateway. `fixLogonGetsTheFirmOfALostGatewayWithinTheRebindTimeout` now states that as intended. The new tests have only binary clients, and require the exact cause of the refusal. |
 | `bindInAPausedGatewayDoesNotReplaceALaterClient` ends its first client before the pause | As strict. Its assertions are unchanged, and `PlantedBugTest` requires it to find the old challenge. Without the change, the rebind timeout would let that challenge expire. |
 | `firmThatReturnsJustAfterItsCancelGetsNoOrderInBeforeItsNextBind` has 12 returns at varying phases, instead of 6 | Stricter. Its seed and its checks are unchanged. |
 
