@@ -43,3 +43,20 @@ Since `aaded7d1`, the round has one more field in a rejection's tag, the commit 
 
 The medians of the goodput are 8.5 and 8.8M/s, which is within the noise. The median BUSY at 5M/s is 11% and 14%, and it was 11% and 13% in [eight earlier pairs](../docs/performance.md#the-open), so that may be a real cost.
 The changes to the ingress and the gateways were not timed in pairs.
+
+## With the last fixes
+
+These are alternating pairs of `open.toml` with `5577a48a`: five with `82712a5c`, and three with the first working version, `3bd75c6`. Every run had `history_ok`.
+Since `5894c87b`, admission compares one more time at each move of its gate. The round and a client's poll are unchanged.
+
+| | `82712a5c` | `5577a48a` | `3bd75c6` | `5577a48a` |
+|---|---|---|---|---|
+| Steal time, % | 0.2, 0.3, 0.4, 4.1, 0.1 | 8.4, 0.8, 0.7, 0.2, 0.0 | Not reported | 1.2, 0.4, 0.2 |
+| Goodput, M/s | 9.20, 9.16, 9.17, 5.78, 9.39 | 4.59, 8.39, 8.53, 10.3, 10.3 | 4.15, 4.49, 4.22 | 7.25, 9.84, 8.08 |
+| BUSY, % | 77.0, 77.1, 77.1, 85.3, 76.5 | 87.7, 79.0, 78.7, 74.2, 74.2 | 89.6, 88.8, 89.4 | 81.9, 75.4, 79.8 |
+| Late responses | 896; 1,589; 4,861; 27,193; 643 | 1,334; 778; 8,956; 818; 1,256 | 70,665; 73,317; 60,896 | 1,142; 762; 1,211 |
+| Maximum, µs | 61; 30; 47; 383; 25 | 136; 89; 102; 13; 36 | 74; 103; 83 | 119; 147; 19 |
+| Late notices | 0; 0; 1,043; 211,051; 0 | 680,060; 0; 0; 1,322; 0 | 884; 1,111; 0 | 919; 0; 0 |
+| BUSY at 5M/s, % | 12.7, 10.5, 8.5, 24.3, 6.7 | 33.5, 20.3, 12.3, 6.1, 4.3 | 38.8, 41.8, 40.9 | 19.0, 12.7, 15.1 |
+
+Beside `82712a5c`, the median goodput is 8.5M/s against 9.2M/s. In each of those pairs, the run with less steal time was the faster one. Beside `3bd75c6`, it is 8.1M/s against 4.2M/s.
