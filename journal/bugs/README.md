@@ -553,7 +553,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A firm that bound just after its gateway's pause lost its orders](bind-after-gateway-pause-is-canceled.md)
 - [A flood of remote firms lowers the applied rate (open)](remote-flood-lowers-goodput.md)
 - [The warm-up of the ingress answered no request](ingress-warm-up-answers-no-request.md)
-- [A close of millions of orders of FIX firms exhausts a small gateway's heap (open)](close-exhausts-gateway-heap.md)
+- [A close of millions of orders of FIX firms exhausted a small gateway's heap (partly open)](close-exhausts-gateway-heap.md)
 - [A FIX Logon stored all orders of the firm's binary client in one commit](logon-stores-all-foreign-orders-at-once.md)
 - [One disk's restore id made the other four replicas empty](old-restore-id-empties-replicas.md)
 - [`--accept-data-loss` had no effect on a safe quorum that could not read a block](unreadable-block-defeats-override.md)

@@ -21,7 +21,7 @@ public interface CacheTable {
   void readEntries(
       byte[] prefix, byte[] firstKey, int maxCount, BiConsumer<byte[], byte[]> consumer);
 
-  /** An empty value is a deletion. */
+  /** An empty value is a deletion. Reading an entry can encode it, so read each only once. */
   void writeEntries(List<Map.Entry<byte[], byte[]>> entries);
 
   /** Deletes the entries whose keys start with {@code prefix}, by ascending key. */

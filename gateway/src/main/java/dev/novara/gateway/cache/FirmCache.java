@@ -240,7 +240,8 @@ public final class FirmCache implements Store.FinalState {
       summary.lastRequestId = 0;
     }
     if (summary.commitCount > 0 && !step.isEmpty()) {
-      buffer.putValue(firm, new Key(STEP_TABLE, summary.endStepIndex++), step);
+      var key = new Key(STEP_TABLE, summary.endStepIndex++);
+      buffer.putValue(firm, key, step.events.hasPages() ? new WriteBuffer.LargeValue(step) : step);
     }
     buffer.putValue(firm, SUMMARY_KEY, summary);
   }

@@ -6,9 +6,11 @@ import dev.novara.gateway.store.Json;
 import dev.novara.gateway.store.Key;
 import dev.novara.gateway.store.Store;
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -45,13 +47,22 @@ final class WriteBuffer {
     }
   }
 
+  /**
+   * A value that the writer's thread encodes, so that the heap has the bytes of only one at a time.
+   * Its stored fields must not change.
+   */
+  record LargeValue(Object content) {}
+
   private final CacheTable table;
   private final Executor writer;
 
   /** A value other than a {@code byte[]} is encoded as JSON when it is written. */
   private Map<OwnedKey, Object> changes = new HashMap<>();
 
-  /** The changes of {@link #lastWrite}, until it has ended. Each is a {@code byte[]}. */
+  /**
+   * The changes of {@link #lastWrite}, until it has ended. Each is a {@code byte[]} or a {@link
+   * LargeValue}.
+   */
   private Map<OwnedKey, Object> writtenChanges = Map.of();
 
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
@@ -88,7 +99,11 @@ final class WriteBuffer {
   }
 
   <T> @Nullable T findValue(int owner, Key key, Class<T> type) {
-    Object value = changes.get(new OwnedKey(owner, key));
+    var name = new OwnedKey(owner, key);
+    Object value = changes.getOrDefault(name, writtenChanges.get(name));
+    if (value instanceof LargeValue large) {
+      return type.cast(large.content);
+    }
     if (type.isInstance(value)) {
       return type.cast(value);
     }
@@ -160,7 +175,7 @@ final class WriteBuffer {
     waitForWrite();
     Map<OwnedKey, Object> encodedChanges = changes;
     encodedChanges.replaceAll(
-        (_, value) -> value instanceof byte[] ? value : Json.encodeValue(value));
+        (_, value) -> value instanceof LargeValue ? value : encodeValue(value));
     writtenChanges = encodedChanges;
     changes = HashMap.newHashMap(encodedChanges.size());
     lastWrite = CompletableFuture.runAsync(() -> writeChanges(encodedChanges), writer);
@@ -170,16 +185,34 @@ final class WriteBuffer {
     return value instanceof byte[] bytes && bytes.length == 0;
   }
 
+  private static byte[] encodeValue(Object value) {
+    return value instanceof byte[] bytes
+        ? bytes
+        : Json.encodeValue(value instanceof LargeValue large ? large.content : value);
+  }
+
   private void writeChanges(Map<OwnedKey, Object> encodedChanges) {
-    table.writeEntries(
+    List<Map.Entry<byte[], Object>> entries =
         encodedChanges.entrySet().stream()
             .map(
                 change ->
                     Map.entry(
-                        encodeKey(change.getKey().owner, change.getKey().key),
-                        (byte[]) change.getValue()))
+                        encodeKey(change.getKey().owner, change.getKey().key), change.getValue()))
             .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
-            .toList());
+            .toList();
+    table.writeEntries(
+        new AbstractList<>() {
+          @Override
+          public Map.Entry<byte[], byte[]> get(int index) {
+            Map.Entry<byte[], Object> entry = entries.get(index);
+            return Map.entry(entry.getKey(), encodeValue(entry.getValue()));
+          }
+
+          @Override
+          public int size() {
+            return entries.size();
+          }
+        });
   }
 
   private static byte[] encodeKey(int owner, Key key) {

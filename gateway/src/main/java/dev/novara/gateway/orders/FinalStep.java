@@ -9,8 +9,6 @@ import dev.novara.client.Side;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.FeedStep;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one final step did to one firm. It is stored but for transient fields. */
@@ -19,7 +17,7 @@ public final class FinalStep {
   public final int epoch;
   public final long step;
   final long timeMicros;
-  public final List<Event> events = new ArrayList<>();
+  public final EventList events = new EventList();
 
   /** The cause of the cancel events. A close is the one step of no firm that has any. */
   public CancelCause cancelCause = CancelCause.END_OF_DAY;

@@ -58,6 +58,21 @@ final class WriteBufferTest {
     }
   }
 
+  @Test
+  void aLargeValueIsReadBeforeDuringAndAfterItsWrite(@TempDir Path directory) throws IOException {
+    var key = new Key(TABLE_CODE, 0L);
+    try (var cache = new CacheDirectory(directory)) {
+      var buffer = new WriteBuffer(cache.openTable(1, 0), writes::add);
+      buffer.putValue(1, key, new WriteBuffer.LargeValue("text"));
+      assertThat(buffer.findValue(1, key, String.class)).isEqualTo("text");
+      buffer.startWrite();
+      assertThat(buffer.findValue(1, key, String.class)).isEqualTo("text");
+      writes.remove().run();
+      buffer.waitForWrite();
+      assertThat(buffer.findValue(1, key, String.class)).isEqualTo("text");
+    }
+  }
+
   private static Map<Long, byte[]> joinPages(WriteBuffer buffer, int maxCount) {
     var entries = new TreeMap<Long, byte[]>();
     Store.Page page = null;

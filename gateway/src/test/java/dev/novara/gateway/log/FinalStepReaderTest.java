@@ -19,7 +19,7 @@ final class FinalStepReaderTest {
 
   @Test
   @ExpectedToFail(
-      value = "a step's events are one value, which the cache encodes at once",
+      value = "a firm's events of a step are one value, which the cache encodes at once",
       failure = "bytes of one entry")
   void theHeapForACloseDoesNotGrowWithItsOrders() {
     var reader = new FinalStepReader(IntStream.of(FIRM));
