@@ -11,5 +11,5 @@
   Both were seen to fail without the fix.
 - **Reproduction:** The script passes with the fix.
 - **Remote clients:** A gateway could not tell whose a tag is, and sending a lane's tags to each of its firms would disclose their rejections. On a network lane the tag now has the firm too, which takes two more bytes. The replay has it in a new message,
-  which older clients skip. A local lane's tag is unchanged, because their clients compare all its bits. A replay from a replica starts at the firm's first order, so a firm that never had a request applied can still get BUSY for a malformed one.
+  which older clients skip. A local lane's tag is unchanged, because their clients compare all its bits.
   `ReplayFaultTest.rejectionWhoseResponseIsLostIsNotBusy` and `FeedReaderTest.showsARejectionOfANetworkLaneToAGatewayButNotToItsFirm` cover it.

@@ -100,7 +100,9 @@ final class Backfill implements AutoCloseable {
 
   private void failReplays(long lastStep, Replay.Status status, RuntimeException cause) {
     for (Replay replay : replaysByFirm.values()) {
-      if (replay.nextStep <= lastStep) {
+      // Steps that no replica has are needed only from the firm's first order on.
+      if (replay.nextStep <= lastStep
+          && !(status == Replay.Status.FAILED && replay.trySkipToFirstOrder())) {
         replay.fail(status, String.valueOf(cause.getMessage()));
       }
     }

@@ -70,6 +70,7 @@ public final class Replay {
   private final EventWords.Consumer ownEventWriter = this::appendOwnEvent;
   private MessageWriter messages = new MessageWriter();
   private long reportedStep;
+  private long firstOrderStep;
   private volatile boolean isEnded;
   private volatile long requestedFenceStep;
 
@@ -131,8 +132,12 @@ public final class Replay {
     return queuedBytes.get() + messages.getByteCount() < MAX_QUEUED_BYTES;
   }
 
-  /** Skips the steps before the firm's first order. */
-  void setFirstOrderStep(long firstOrderStep) {
+  /**
+   * Skips the steps before the firm's first order for a client that has never been bound. Any other
+   * can have an unanswered request, whose logged rejection is no order.
+   */
+  void setFirstOrderStep(long step) {
+    firstOrderStep = step;
     isFirstOrderStepKnown = true;
     if (nextStep == 0) {
       if (firstOrderStep <= fenceStep) {
@@ -140,7 +145,16 @@ public final class Replay {
       }
       advanceTo(fenceStep + 1);
     }
+    if (nextStep == 1) {
+      trySkipToFirstOrder();
+    }
+  }
+
+  /** Returns false if the position is not before the firm's first order. */
+  boolean trySkipToFirstOrder() {
+    long previousStep = nextStep;
     advanceTo(Math.min(firstOrderStep, fenceStep + 1));
+    return nextStep > previousStep;
   }
 
   /**

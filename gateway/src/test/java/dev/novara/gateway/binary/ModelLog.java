@@ -40,6 +40,9 @@ final class ModelLog {
 
   boolean isKeyRevoked;
 
+  /** The answer to a query for the step before which the firm has had no order. */
+  long firstOrderStep = 1;
+
   /** Appends a limit order of the firm, or with an {@code orderId} of 0 one of another firm. */
   long appendOrder(long orderId, long priceQuantity, int tradeCount) {
     int firm = orderId == 0 ? OTHER_FIRM : FIRM;

@@ -3,7 +3,12 @@ package dev.novara.gateway.binary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.ConnectionState;
+import dev.novara.client.OfferResult;
+import dev.novara.client.OrderRequest;
+import dev.novara.client.RequestType;
+import dev.novara.client.Side;
 import dev.novara.gateway.log.Replay;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.feed.FeedError;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.net.ForwardingNetwork;
@@ -65,6 +70,74 @@ final class ReplayFaultTest {
   }
 
   @Test
+  void rejectionBeforeTheFirstOrderOfAFirmIsNotBusy() {
+    log.firstOrderStep = Long.MAX_VALUE;
+    subject.runUntilSettled();
+    subject.pauseTicks[1] = Integer.MAX_VALUE;
+    offerOrder(1, 100);
+    log.finalStep = log.appendRejection(1);
+    var expected = new CallbackChecker.Entry(1, log.finalStep, 1);
+
+    // No gateway has the step in its index then.
+    subject.restartGateway(0);
+    subject.restartGateway(1);
+    subject.runUntilSettled();
+
+    assertThat(subject.checker.busyIds).isEmpty();
+    assertThat(subject.checker.finalRequests).containsExactly(expected);
+  }
+
+  /** The log is the same whichever of the two was rejected. */
+  @Test
+  @ExpectedToFail(
+      value = "the tag of a rejection has neither the price nor the quantity",
+      failure = "BUSY requests")
+  void rejectionAnswersTheSecondOfTwoUnansweredRequestsWithOneId() {
+    subject.runUntilSettled();
+    subject.pauseTicks[1] = Integer.MAX_VALUE;
+    offerOrder(1, 100);
+    offerOrder(2, 100);
+    offerOrder(1, 101);
+    log.finalStep = log.appendRejection(1);
+
+    subject.restartGateway(1);
+    subject.runUntilSettled();
+
+    assertThat(subject.checker.finalRequests).hasSize(1);
+    assertThat(subject.checker.busyIds).as("BUSY requests").containsExactly(1L, 2L);
+  }
+
+  @Test
+  void firstBindReadsNoStepBeforeTheFirstOrder() {
+    appendFinalOrders(1);
+    log.firstOrderStep = Long.MAX_VALUE;
+    log.firstStoredStep = 2;
+    for (SimulatedGateway each : subject.gateways) {
+      each.networkWrapper = ReplayFaultTest::reportArchiveOutage;
+    }
+
+    subject.runUntilSettled();
+
+    assertThat(subject.client.getLastFailure()).doesNotContain("NO_REPLICA");
+  }
+
+  @Test
+  void lostStepsBeforeTheFirstOrderDoNotFailABind() {
+    subject.runUntilSettled();
+    subject.pauseTicks[1] = Integer.MAX_VALUE;
+    log.appendOrder(0, 1, 0);
+    log.finalStep = log.appendOrder(7, 1, 0);
+    log.firstOrderStep = log.finalStep;
+    log.firstStoredStep = log.finalStep;
+
+    subject.restartGateway(0);
+    subject.restartGateway(1);
+
+    subject.checkHistory();
+    assertThat(subject.checker.replayedStepCount).isOne();
+  }
+
+  @Test
   void clientLeavesAGatewayThatLosesTheReplicasDuringAReplay() {
     appendFinalOrders(1);
     gateway.networkWrapper =
@@ -122,6 +195,12 @@ final class ReplayFaultTest {
         .as(subject.client.getLastFailure())
         .isEqualTo(ConnectionState.CONNECTED);
     subject.checkHistory();
+  }
+
+  private void offerOrder(long id, int price) {
+    var order =
+        new OrderRequest().setOrder(ModelLog.FIRM, id, RequestType.LIMIT, Side.BUY, price, 1);
+    assertThat(subject.client.offer(order)).isEqualTo(OfferResult.ENQUEUED);
   }
 
   private void appendFinalOrders(int count) {

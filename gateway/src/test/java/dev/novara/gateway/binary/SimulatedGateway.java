@@ -61,7 +61,7 @@ final class SimulatedGateway implements Venue {
                     0,
                     FeedClient.DEFAULT_TIMEOUT_NANOS,
                     listener),
-            (_, _) -> CompletableFuture.completedFuture(1L),
+            (_, _) -> CompletableFuture.completedFuture(log.firstOrderStep),
             () -> !sessions.isEmpty(),
             new ReplicaLagMonitor(List::of, 0, log.clock),
             log.clock);
