@@ -25,6 +25,9 @@ public final class PendingRequests {
 
   private static final String NEXT_ID_NAME = "next_id";
 
+  /** A burst of requests gets less far ahead of the time, and a restore takes longer. */
+  private static final long MAX_EVEN_ID_LEAD_MICROS = 100_000;
+
   private final Store store;
   private final int firm;
   private final OrderTable orders;
@@ -117,13 +120,21 @@ public final class PendingRequests {
     return nextId.getAndIncrement();
   }
 
-  /** Returns the id of a new request, which is at least the time in microseconds. */
+  /**
+   * Returns the id of a new request, which is at least the time in microseconds. It is odd if it is
+   * far ahead of that time, and otherwise even, so the clock never reaches one that a restore has
+   * lost.
+   */
   long takeRequestId() {
-    skipIds(utcClock.microTime());
+    long nowMicros = utcClock.microTime();
+    skipIds(nowMicros);
+    long id = nextId.getValue();
+    boolean isAhead = id - nowMicros > MAX_EVEN_ID_LEAD_MICROS;
+    nextId.setValue(isAhead ? id | 1 : id + (id & 1));
     return takeId();
   }
 
-  /** Passes the ids that a restore has lost. A firm takes fewer than one in a microsecond. */
+  /** Passes the ids that a restore has lost. A firm takes fewer than one in two microseconds. */
   public void skipLostIds() {
     long nowMicros = utcClock.microTime();
     if (nextId.getValue() > nowMicros + 1) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.gateway.model.FixSimulation;
 import dev.novara.gateway.model.ModelVenue;
 import dev.novara.gateway.model.SimulatedFirm;
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,17 +92,16 @@ final class RestoredSessionTest {
   }
 
   /** The clock reaches the lost id, which had continued a binary id of the lost history. */
-  @Test
-  @ExpectedToFail(
-      value = "an OrderID is an id in the book, and the lost ids are unknown",
-      failure = "the OrderID after the restore")
-  void noOrderIdIsRepeatedThatHasContinuedALostBinaryIdAboveTheTime() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void noOrderIdIsRepeatedThatHasContinuedALostBinaryIdAboveTheTime(int offset) {
     int backupStep = venue.getLastStep();
-    venue.enterOrder(firm.number, venue.getTimeMicros() + 60_000_000, OrderFlags.BUY, 1, 1);
+    venue.enterOrder(
+        firm.number, venue.getTimeMicros() + 60_000_000 + offset / 2, OrderFlags.BUY, 1, 1);
     String lostOrderId = takeSecondOrderId();
     restoreLog(backupStep);
     simulation.logOn(firm, 0, " 141=Y");
-    venue.utcClock = () -> Long.parseLong(lostOrderId) - 1;
+    venue.utcClock = () -> Long.parseLong(lostOrderId) - 1 - offset % 2;
 
     firm.send(ORDER + "11=a");
     simulation.runUntil(() -> !firm.reports.isEmpty());
