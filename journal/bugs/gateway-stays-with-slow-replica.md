@@ -9,3 +9,4 @@
 - **Result:** With pauses of 20 ms, which had delayed FIX orders by up to 4.6 s, the slowest took 0.95 s in the first second, and 0.12 s in the next 14.
 - **Cost:** Two threads in each gateway, each with ten status requests a second to each replica while a feed is open.
 - **Test:** `ReplicaSelectorTest`.
+- **Long steps:** A model suspected that one long step misleads the selector, because it counts steps. It judges a lag by time, and uses the count only to estimate whether a move needs a replay. From reading, that estimate is too low in one case: the feed has not yet reached a long step that another replica has completed 150 ms ago. The feed then moves without waiting for 5 s, and pays for a replay, but it does leave a replica that is behind by that whole step. In a close of 4.1M orders on four CPUs, no feed moved. Nothing was changed.
