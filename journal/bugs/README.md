@@ -418,7 +418,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A swap of two gateways' lanes was reported only as an old copy](lane-swap-reports-old-copy.md)
 - [A disk stall of 500 ms could end the gateway](lock-timeout-ends-gateway.md)
 - [After a move, logged rejections were answered BUSY](logged-rejection-reported-busy.md)
-- [A remote firm without an order got BUSY for a logged rejection](first-rejection-reported-busy.md)
+- [A remote firm without an order got BUSY for a logged rejection (partly open)](first-rejection-reported-busy.md)
 - [A logged rejection answers the wrong one of two requests with one id (open)](rejection-answers-wrong-request.md)
 - [A Logon with 7001=N was confirmed although the registration stayed](logon-confirms-unlogged-disable.md)
 - [A Logon that turns 7001 off leaves another program's registration (no bug)](logon-leaves-other-registration.md)

@@ -73,6 +73,11 @@ final class Backfill implements AutoCloseable {
       }
       return workCount;
     } catch (FeedException exception) {
+      if (!exception.isKeyRevoked()) {
+        // A quorum cannot read the next step, which is needed only from a firm's first order on.
+        removeReplays(
+            replay -> replay.nextStep <= feed.completeStep + 1 && replay.trySkipToFirstOrder());
+      }
       // The steps of the other replays may exist.
       failReplays(
           feed.completeStep + 1,
@@ -100,9 +105,7 @@ final class Backfill implements AutoCloseable {
 
   private void failReplays(long lastStep, Replay.Status status, RuntimeException cause) {
     for (Replay replay : replaysByFirm.values()) {
-      // Steps that no replica has are needed only from the firm's first order on.
-      if (replay.nextStep <= lastStep
-          && !(status == Replay.Status.FAILED && replay.trySkipToFirstOrder())) {
+      if (replay.nextStep <= lastStep) {
         replay.fail(status, String.valueOf(cause.getMessage()));
       }
     }

@@ -17,6 +17,8 @@ import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replays of steps that a gateway has to read from a replica. The client starts at gateway 1. */
 final class ReplayFaultTest {
@@ -79,8 +81,7 @@ final class ReplayFaultTest {
     var expected = new CallbackChecker.Entry(1, log.finalStep, 1);
 
     // No gateway has the step in its index then.
-    subject.restartGateway(0);
-    subject.restartGateway(1);
+    restartGateways(false);
     subject.runUntilSettled();
 
     assertThat(subject.checker.busyIds).isEmpty();
@@ -111,18 +112,20 @@ final class ReplayFaultTest {
   void firstBindReadsNoStepBeforeTheFirstOrder() {
     appendFinalOrders(1);
     log.firstOrderStep = Long.MAX_VALUE;
-    log.firstStoredStep = 2;
-    for (SimulatedGateway each : subject.gateways) {
-      each.networkWrapper = ReplayFaultTest::reportArchiveOutage;
-    }
+    gateway.networkWrapper =
+        network -> {
+          networkCount++;
+          return network;
+        };
 
     subject.runUntilSettled();
 
-    assertThat(subject.client.getLastFailure()).doesNotContain("NO_REPLICA");
+    assertThat(networkCount).as("the live feed and the passes").isOne();
   }
 
-  @Test
-  void lostStepsBeforeTheFirstOrderDoNotFailABind() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prunedStepsBeforeTheFirstOrderDoNotFailABind(boolean isOutage) {
     subject.runUntilSettled();
     subject.pauseTicks[1] = Integer.MAX_VALUE;
     log.appendOrder(0, 1, 0);
@@ -130,11 +133,28 @@ final class ReplayFaultTest {
     log.firstOrderStep = log.finalStep;
     log.firstStoredStep = log.finalStep;
 
-    subject.restartGateway(0);
-    subject.restartGateway(1);
+    restartGateways(isOutage);
 
     subject.checkHistory();
     assertThat(subject.checker.replayedStepCount).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a Bind does not say whether its client has unanswered requests",
+      failure = "BUSY requests")
+  void prunedRejectionBeforeTheFirstOrderIsNotBusyDuringAnArchiveOutage() {
+    log.firstOrderStep = Long.MAX_VALUE;
+    subject.runUntilSettled();
+    subject.pauseTicks[1] = Integer.MAX_VALUE;
+    offerOrder(1, 100);
+    log.finalStep = log.appendRejection(1);
+    log.firstStoredStep = log.finalStep + 1;
+
+    restartGateways(true);
+    runTicks(20_000);
+
+    assertThat(subject.checker.busyIds).as("BUSY requests").isEmpty();
   }
 
   @Test
@@ -195,6 +215,15 @@ final class ReplayFaultTest {
         .as(subject.client.getLastFailure())
         .isEqualTo(ConnectionState.CONNECTED);
     subject.checkHistory();
+  }
+
+  private void restartGateways(boolean hasArchiveOutage) {
+    for (int index = 0; index < subject.gateways.length; index++) {
+      subject.restartGateway(index);
+      if (hasArchiveOutage) {
+        subject.gateways[index].networkWrapper = ReplayFaultTest::reportArchiveOutage;
+      }
+    }
   }
 
   private void offerOrder(long id, int price) {
