@@ -193,6 +193,30 @@ class DamageTest {
     assertThat(directory.discardDamagedBlocks()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void segmentThatARequestedVerificationMissesIsRepaired(int segmentIndex) throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    BlockLog log = directory.getLog();
+    log.advanceFinalBlockIndex(Long.MAX_VALUE);
+    Segment missing = log.getSegments().get(segmentIndex);
+    disk.delete(missing.getFileName());
+
+    verifySegments(directory);
+    directory.permitRepair();
+
+    assertThat(directory.discardDamagedBlocks()).isTrue();
+    assertThat(log.getFlushedPosition()).isEqualTo(missing.base());
+    for (long index = log.getFlushedBlockIndex() + 1; index <= chain.getBlockCount(); index++) {
+      BlockChain.appendBlock(log, chain.getBlock(index));
+    }
+    log.flush();
+    log.getMaintenance().completeCleanup();
+    assertThat(BlockChain.readPositions(ReplicaDirectory.readLog(disk)))
+        .isEqualTo(chain.getPositions());
+  }
+
   @Test
   void requestedVerificationSkipsTheSegmentsOfALaterPrune() throws Exception {
     ReplicaDirectory directory = BlockChain.openDirectory(disk);

@@ -427,7 +427,10 @@ public final class BlockLog {
             beforeDiscard.run();
             isDiscardUnreported = true;
             try (var reader = new SegmentReader(disk, null)) {
-              SegmentReader.Head head = reader.readHead(damage.segment().sequence());
+              SegmentReader.Head head =
+                  disk.hasFile(damage.segment().getFileName())
+                      ? reader.readHead(damage.segment().sequence())
+                      : null;
               if (head != null) {
                 discardBlocksAfter(
                     SegmentScan.readIntactBlocks(reader, head, damage.blockIndex() - 1),

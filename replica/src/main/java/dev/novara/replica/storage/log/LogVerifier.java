@@ -56,11 +56,12 @@ public final class LogVerifier {
           ? segment.base().blockIndex()
           : SegmentScan.readIntactBlocks(reader, head, maxBlockIndex).position().blockIndex();
     } catch (DiskFailureException exception) {
-      // A segment leaves the state before its file is removed.
-      if (view.getState().segments().contains(segment)) {
-        System.getLogger(LogVerifier.class.getName())
-            .log(Level.WARNING, "cannot verify a segment: " + exception.getMessage());
+      if (!disk.hasFile(segment.getFileName())) {
+        // The view ignores the report if a prune or a truncation has removed the segment.
+        return segment.base().blockIndex();
       }
+      System.getLogger(LogVerifier.class.getName())
+          .log(Level.WARNING, "cannot verify a segment: " + exception.getMessage());
       return maxBlockIndex;
     }
   }
