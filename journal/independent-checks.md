@@ -312,7 +312,9 @@ The runs on this release had four shared CPUs, at a load average of 120-240, and
 | Options besides `--fix` | Seed | Had | Result |
 |---|---:|---|---|
 | `--members --mixed --drop-copy` | 17 | 28 faults; a replaced replica, and three changes of gateways; 4,887 binary results; 52,190 copies | Passed |
+| `--remote --mixed --drop-copy --prune` | 7 | 34 faults; 1,370 binary results; 18,103 copies; 45 pruned segments | Passed |
+| `--restore`, with the new check of each fill's labels | 11 | 39 faults; two restores | Passed |
 | `--mixed --drop-copy`, with the default load | 1 | 24 faults; 391 binary results; 7,898 copies | **Failed** its 90 s for 60 orders of each FIX firm; many were `stale` or `busy`. All checks of the data passed. |
 | `--members` | 1 | 50 faults; six changes of all three roles | **Failed**: the seventh command took over 90 s, and then succeeded. The checker also rejected the documented `add_firm` of firm 0, which it now permits. |
-| `--members --mixed --drop-copy` | 15 | Two lane directories; a replaced replica | **Failed** its wait for a healthy `status`, which was right. A recorder changes hosts after 1.5 s without a result, and one trading session was not ready within that time for 200 s, from before the first fault on. That the load caused this is likely, but not shown. |
+| `--members --mixed --drop-copy` | 15 | Two lane directories; a replaced replica | **Failed** its wait for a healthy `status`, which was right. A recorder changes hosts after 1.5 s without a result, and one trading session was not ready within that time for 200 s, from before the first fault on. A second run repeated that. With that seed and no scenario, both sessions traded within seconds. The cause is unknown; the load is the likeliest. |
 | The same | 12 | An election timeout of 150 ms, beside a second cluster | No verdict: I ended it before its first fault. |
