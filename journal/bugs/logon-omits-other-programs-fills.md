@@ -9,3 +9,4 @@
 - **Cost:** Each gateway stores up to 10,000 further steps for such a firm, and its Logon waits for their reports.
 - **Still open:** The fills after the limit are only in a drop copy.
 - **Test:** `TakeoverTest.theNextLogonReportsTheFillsOfAnotherProgramsOrders`, which was an expected failure. The one for the limit still is.
+- **Second attempt:** A build without the limit ran on real processes, with 1M fills of one binary order between two FIX sessions. The fills took 15 s. The firm then had no session for 70 s, against 1.5 s with the limit, and so could not cancel through FIX. A gateway creates a firm's reports several times more slowly than that one client caused fills, so the wait grows for as long as the binary client trades. Reports are in step order, so an earlier reply to the Logon would only move the wait to the answer of its first request. The limit stays.
