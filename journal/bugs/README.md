@@ -532,6 +532,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [An overload made remote clients leave healthy gateways](overload-causes-rebind-storm.md)
 - [A remote firm's bind waited for the appliers' backlog](rebind-waits-for-applier-backlog.md)
 - [A gateway stays with a slow replica](gateway-stays-with-slow-replica.md)
+- [After a reset of ids, a partial fill of a binary order was reported as complete](reused-id-hides-order-at-logon.md)
 - [The next Logon did not report the fills of another program's orders](logon-omits-other-programs-fills.md)
 - [A second program could get a connected firm before its reservation had arrived](second-program-precedes-reservation.md)
 - [The close of a deep book overran every ring of the feed](close-of-deep-book-overruns-feed.md)

@@ -3,6 +3,7 @@ package dev.novara.gateway.orders;
 import dev.novara.client.EventKind;
 import dev.novara.gateway.orders.FinalStep.Event;
 import dev.novara.gateway.orders.FinalStep.Result;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,14 +18,19 @@ import java.util.TreeMap;
  */
 public final class OrderReconstruction {
   private final long markerStep;
+  private final List<OpenOrders> pages;
   private final TreeMap<Long, Long> queryStepsByLastOrderId = new TreeMap<>();
   private final Map<Long, Order> replayedOrdersById = new HashMap<>();
   private final Map<Long, Integer> markerQuantitiesById = new HashMap<>();
   private final Set<Long> laterOrderIds = new HashSet<>();
 
+  /** Whether a reset of ids has followed the marker. Later orders can have the same ids. */
+  private boolean hasLaterReset;
+
   /** {@code pages} are all of the firm's open orders, at steps from {@code markerStep} on. */
   public OrderReconstruction(long markerStep, List<OpenOrders> pages) {
     this.markerStep = markerStep;
+    this.pages = pages;
     for (OpenOrders page : pages) {
       queryStepsByLastOrderId.put(
           page.hasMore() ? page.orders().getLast().clientOrderId() : Long.MAX_VALUE, page.step());
@@ -35,6 +41,13 @@ public final class OrderReconstruction {
 
   /** Takes the firm's steps in order, from the marker or earlier through the last page's step. */
   public void addStep(FinalStep step) {
+    if (hasLaterReset) {
+      return;
+    }
+    if (step.control == ControlKind.RESET_IDS && step.step > markerStep) {
+      hasLaterReset = true;
+      removeQueriedOrders(step.step);
+    }
     Result result = step.result;
     boolean entersOrder = result != null && result.entersOrder();
     if (result != null && result.hasTarget()) {
@@ -66,6 +79,16 @@ public final class OrderReconstruction {
           }
         });
     return ordersById;
+  }
+
+  /** A reset cancels every order, so the pages from {@code resetStep} on have only later ones. */
+  private void removeQueriedOrders(long resetStep) {
+    pages.stream()
+        .filter(page -> page.step() >= resetStep)
+        .flatMap(page -> page.orders().stream())
+        .forEach(
+            order ->
+                markerQuantitiesById.merge(order.clientOrderId(), -order.quantity(), Integer::sum));
   }
 
   /** {@code fillPrice} is 0 if {@code quantity} did not trade. */
