@@ -259,6 +259,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A slow disk under the checkpoint could trigger cancel on disconnect in `TradingSession.open`](first-checkpoint-blocks-heartbeats.md)
 - [Another program's sale was reported as a purchase of a pending FIX order](foreign-fill-on-busy-order.md)
 - [A later FIX Logon of a firm with many binary orders canceled other firms' orders](second-logon-blocks-session-thread.md)
+- [A gateway of release 0.6.0 kept serving after `upgrade finish`](old-gateway-serves-after-finish.md)
 - [After a reset of ids, a FIX report had the price and fills of an earlier order](foreign-order-survives-id-reset.md)
 - [A restarted client took another program's result for its own](foreign-slot-taken-as-own.md)
 - [`getIncarnation` threw for a first response after a failover](incarnation-of-first-response.md)

@@ -315,7 +315,7 @@ final class LogChecker implements Consumer<LogStep> {
   private boolean isOfGateway(LogStep step) {
     return !history.fixPeriods.isEmpty()
         && step.request().firm() % venue.laneCount() == history.uncheckedLane
-        && step.epoch() > history.lastOldReleaseEpoch;
+        && step.epoch() > history.lastLaneGatewayEpoch;
   }
 
   private boolean requiresClaim(Request request) {

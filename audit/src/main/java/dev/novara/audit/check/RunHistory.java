@@ -64,6 +64,9 @@ public final class RunHistory {
   /** The last epoch of a release before 0.3.0, or 0. */
   public int lastLegacyEpoch;
 
+  /** The last epoch of a release before 0.6.0, whose gateway used a lane and no bind, or 0. */
+  public int lastLaneGatewayEpoch;
+
   /** The last epoch of any earlier release, or 0. */
   public int lastOldReleaseEpoch;
 

@@ -52,6 +52,8 @@ final class UpgradeScenario {
     boolean isFirstRelease = cluster.isFirstRelease();
     boolean isLegacyRelease =
         cluster.runRequiredCommand("--version").matches("(?s).*novara 0\\.[12]\\..*");
+    // Release 0.6.0 calls itself 0.5.0, but is the first with this command.
+    boolean hasLaneGateway = !cluster.runRequiredCommand("--help").contains(" upgrade ");
     if (!isFirstRelease) {
       cluster.runRequiredCommand("firm", "set-limits", "--firm=1", "--max-quantity=15");
       history.confirmedControls.add(ControlStep.createFirmLimit(1, VenueLimit.MAX_QUANTITY, 15));
@@ -81,6 +83,7 @@ final class UpgradeScenario {
     cluster.replicas.forEach(ManagedProcess::restart);
     history.lastOldReleaseEpoch = waitForPromisedEpoch();
     history.lastLegacyEpoch = isLegacyRelease ? history.lastOldReleaseEpoch : 0;
+    history.lastLaneGatewayEpoch = hasLaneGateway ? history.lastOldReleaseEpoch : 0;
     cluster.processes.stream()
         .filter(process -> !cluster.replicas.contains(process))
         .forEach(ManagedProcess::restart);

@@ -24,6 +24,8 @@ final class GatewayLink {
   /** A gateway that is down is retried after one report interval, and then up to this many. */
   private static final int MAX_RETRY_INTERVALS = 8;
 
+  private static final long OUTDATED_RETRY_NANOS = 5_000_000_000L;
+
   private final int gatewayIndex;
 
   private final @Nullable InetSocketAddress configuredAddress;
@@ -35,6 +37,7 @@ final class GatewayLink {
   private boolean isOpen;
   private boolean isFirstVersion;
   private boolean isTimedOut;
+  private boolean isOutdated;
   private boolean areReservationsUnknown = true;
   private int retryIntervals;
   private long retryNanos;
@@ -156,6 +159,19 @@ final class GatewayLink {
     }
   }
 
+  /** Closes a link that lacks the rules of the log's {@code protocolVersion}, and says if so. */
+  boolean tryCloseOutdated(int protocolVersion) {
+    if (!isOpen
+        || isOutdated
+        || connection == null
+        || connection.getCommonVersion() >= protocolVersion) {
+      return false;
+    }
+    isOutdated = true;
+    connection.close();
+    return true;
+  }
+
   void onConnected(Connection opened, long nowNanos) {
     writer.setConnection(opened);
     isOpen = true;
@@ -176,7 +192,7 @@ final class GatewayLink {
   }
 
   void onClosed(long nowNanos) {
-    areReservationsUnknown = isOpen && !isTimedOut && !areReservationsUnknown;
+    areReservationsUnknown = isOpen && !isTimedOut && !isOutdated && !areReservationsUnknown;
     isTimedOut = false;
     writer.setConnection(null);
     connection = null;
@@ -184,7 +200,9 @@ final class GatewayLink {
     tickSizeCode = 0;
     faultBits = 0;
     retryIntervals = Math.min(retryIntervals + 1, MAX_RETRY_INTERVALS);
-    retryNanos = nowNanos + (long) retryIntervals * timing.getReportIntervalNanos();
+    long delayNanos = (long) retryIntervals * timing.getReportIntervalNanos();
+    retryNanos = nowNanos + (isOutdated ? OUTDATED_RETRY_NANOS : delayNanos);
+    isOutdated = false;
   }
 
   /** All responses and events through {@code finalStep} must have been written. */

@@ -256,6 +256,11 @@ public final class IngressAgent implements Agent {
     int presentCount = 0;
     boolean isGatewayMissing = false;
     for (GatewayLink link : links) {
+      if (link.tryCloseOutdated(controls.getProtocolVersion())) {
+        eventLog.log(
+            "gateway%d serves nobody: it needs the release that supports protocol version %d",
+            link.getGatewayIndex(), controls.getProtocolVersion());
+      }
       link.maintainConnection(startNanos);
       isGatewayMissing |= link.isMissing(startNanos);
       // A standby that is first to reconnect must not take the lead for that.

@@ -124,6 +124,7 @@ final class ApplierLagTest {
     assertThat(1000 * (lastStep - first.appliedStep) / first.stepsPerSecond)
         .as("wait of a bind, in milliseconds")
         .isLessThan(200);
+    assertThat(runMillis(1000, OPEN_RATE)).isGreaterThan(first.stepsPerSecond / 2);
   }
 
   @Test
