@@ -247,6 +247,46 @@ class NetworkRegistrationTest {
         .isEqualTo(new Unbound(UnbindCause.FIRM_IN_USE, 0));
   }
 
+  /** With {@code isBindOpen}, the epoch ends during the fence of the first client's next bind. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebindTimeoutDoesNotRunWithoutAQuorum(boolean isBindOpen) {
+    bindClient(firstGateway, 1, 0);
+    Connection connection = secondGateway.connect(FIRM);
+    long challenge = waitForChallenge(connection, 1, 0);
+    firstGateway.disable();
+    cluster.runFor(MILLISECOND);
+    cluster.replicas.forEach(replica -> replica.setPaused(true));
+    if (isBindOpen) {
+      connection.commands.add(new Bind(1, challenge, 0));
+    }
+    cluster.runFor(TIMING.getRebindTimeoutNanos() + 100 * MILLISECOND);
+
+    cluster.replicas.forEach(replica -> replica.setPaused(false));
+    cluster.runFor(100 * MILLISECOND);
+
+    assertThat(exchange(secondGateway.connect(FIRM), new Bind(2, 0, 0)))
+        .as("the second client's bind")
+        .isEqualTo(new Unbound(UnbindCause.FIRM_IN_USE, 0));
+    cluster.runFor(TIMING.getRebindTimeoutNanos());
+    bindClient(secondGateway, 2, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the lost gateway and the sequencers have known the reservation",
+      failure = "the second client's bind")
+  void clientKeepsItsFirmAfterTheLossOfItsGatewayAndARestartOfAllSequencers() {
+    bindClient(firstGateway, 1, 0);
+    firstGateway.disable();
+    cluster.sequencers.forEach(Service::kill);
+    waitForChallenge(secondGateway.connect(FIRM), 1, 0);
+
+    assertThat(exchange(secondGateway.connect(FIRM), new Bind(2, 0, 0)))
+        .as("the second client's bind")
+        .isEqualTo(new Unbound(UnbindCause.FIRM_IN_USE, 0));
+  }
+
   @Test
   void fixLogonGetsTheFirmOfALostGatewayWithinTheRebindTimeout() {
     bindClient(firstGateway, 1, TIMEOUT_NANOS);

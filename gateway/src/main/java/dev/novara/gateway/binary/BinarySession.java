@@ -248,7 +248,8 @@ final class BinarySession {
 
   void unbind(UnboundCause cause, long challenge) {
     endBinding();
-    if (cause == UnboundCause.REPLACED || cause == UnboundCause.FIRM_IN_USE) {
+    // REPLACED can come from the client's own bind elsewhere, which has no reservation yet.
+    if (cause == UnboundCause.FIRM_IN_USE) {
       endReservation();
     }
     output.appendUnbound(cause, challenge);

@@ -2,6 +2,7 @@ package dev.novara.gateway.link;
 
 import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressEndpoint;
+import dev.novara.protocol.ingress.InputAge;
 
 /** A link on the thread of its endpoint, which its owner polls. */
 public final class EndpointFirmLink implements FirmLink {
@@ -31,7 +32,7 @@ public final class EndpointFirmLink implements FirmLink {
   }
 
   @Override
-  public void markLive(int firm, long timeoutNanos) {
-    endpoint.markLive(firm, timeoutNanos);
+  public void markLive(int firm, long timeoutNanos, InputAge inputAge) {
+    endpoint.markLive(firm, timeoutNanos, inputAge);
   }
 }

@@ -1,6 +1,7 @@
 package dev.novara.gateway.link;
 
 import dev.novara.protocol.ingress.BindMode;
+import dev.novara.protocol.ingress.InputAge;
 
 /** Lets a gateway trade as a firm, and write that firm's gateway records. One thread uses it. */
 public interface FirmLink {
@@ -20,6 +21,9 @@ public interface FirmLink {
   FirmBinding bind(
       int firm, long clientId, long timeoutNanos, BindMode mode, FirmBinding.Listener listener);
 
-  /** Keeps a registration with {@code timeoutNanos} alive for a tenth of that time from now. */
-  void markLive(int firm, long timeoutNanos);
+  /**
+   * Keeps a registration with {@code timeoutNanos} alive for a tenth of that time from now. After a
+   * pause of the gateway, any thread can subtract {@code inputAge} from that.
+   */
+  void markLive(int firm, long timeoutNanos, InputAge inputAge);
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.novara.protocol.ingress.BindMode;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
+import dev.novara.protocol.ingress.InputAge;
 import dev.novara.protocol.ingress.UnbindCause;
 import java.util.List;
 import java.util.Set;
@@ -61,9 +62,9 @@ public final class RelayFirmLink implements FirmLink {
   }
 
   @Override
-  public void markLive(int firm, long timeoutNanos) {
+  public void markLive(int firm, long timeoutNanos, InputAge inputAge) {
     ShardPort port = getPort(firm);
-    port.tasks.addTask(() -> port.endpoint.markLive(firm, timeoutNanos));
+    port.tasks.addTask(() -> port.endpoint.markLive(firm, timeoutNanos, inputAge));
   }
 
   /**

@@ -16,6 +16,7 @@ import dev.novara.gateway.transport.Logon;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.ingress.BindMode;
+import dev.novara.protocol.ingress.InputAge;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -221,7 +222,7 @@ final class FirmOwner {
       state.firm.session.excludePause(pauseNanos);
       callSession(state, FixSession::checkTimers);
       state.firm.disconnectState.reportLiveness(
-          timeoutNanos -> context.link().markLive(firm, timeoutNanos));
+          timeoutNanos -> context.link().markLive(firm, timeoutNanos, createSessionAge()));
     }
     boolean hasOpenConnection = readingConnections.stream().anyMatch(Connection::isOpen);
     if (hasOpenConnection || (binder.findBinding() != null && follower.isCurrent())) {
@@ -235,6 +236,13 @@ final class FirmOwner {
       // The venue cancels on disconnect by itself, and the next owner finds the rest.
       endForOutage("its session has ended while the gateway could not commit");
     }
+  }
+
+  /** A session counts as polling for as long as its socket is connected, even without input. */
+  private InputAge createSessionAge() {
+    List<Connection> openConnections = List.copyOf(readingConnections);
+    return () ->
+        openConnections.stream().anyMatch(Connection::isEstablished) ? 0 : InputAge.UNKNOWN_NANOS;
   }
 
   void endForOutage(String reason) {

@@ -2,7 +2,9 @@ package dev.novara.gateway.transport;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.novara.platform.file.SocketInputAge;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +94,12 @@ public final class Connection implements Responder {
     byte[] bytes = outputQueue.poll();
     backlogBytes.addAndGet(bytes == null ? 0 : -bytes.length);
     return bytes;
+  }
+
+  /** Returns whether neither end has closed the socket, read or not. Any thread may call it. */
+  public boolean isEstablished() {
+    SocketChannel channel = tcpSocket.getChannel();
+    return channel != null && new SocketInputAge(channel).isEstablished();
   }
 
   public boolean isAborted() {

@@ -20,6 +20,7 @@ import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.TickSizeHistory;
 import dev.novara.protocol.ingress.BindMode;
+import dev.novara.protocol.ingress.InputAge;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -79,7 +80,7 @@ final class ScratchVenue implements FirmLink {
   }
 
   @Override
-  public void markLive(int firm, long timeoutNanos) {}
+  public void markLive(int firm, long timeoutNanos, InputAge inputAge) {}
 
   private FeedListener getFeed() {
     return Objects.requireNonNull(feed);

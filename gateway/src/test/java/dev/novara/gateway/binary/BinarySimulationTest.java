@@ -191,7 +191,8 @@ final class BinarySimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"EPOCH_ENDED", "LINK_LOST", "NO_SEQUENCER", "EVENTS_LOST", "TIMED_OUT"})
+  @EnumSource(
+      names = {"EPOCH_ENDED", "LINK_LOST", "NO_SEQUENCER", "EVENTS_LOST", "TIMED_OUT", "REPLACED"})
   void aClientKeepsItsReservationDuringAnOutageUntilItCloses(UnbindCause cause) {
     startOutage(cause);
     runTicks(30 * TICKS_PER_BOUND);

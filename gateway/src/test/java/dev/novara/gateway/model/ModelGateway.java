@@ -18,6 +18,7 @@ import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.TickSizeHistory;
 import dev.novara.protocol.ingress.BindMode;
+import dev.novara.protocol.ingress.InputAge;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -125,7 +126,7 @@ public final class ModelGateway implements FirmLink {
   }
 
   @Override
-  public void markLive(int firm, long timeoutNanos) {
+  public void markLive(int firm, long timeoutNanos, InputAge inputAge) {
     venue.markLive(firm, timeoutNanos);
   }
 

@@ -21,6 +21,7 @@ import org.agrona.UnsafeApi;
 public final class SocketInputAge implements InputAge {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
+  private static final int TCP_ESTABLISHED = 1;
 
   /** The offset of {@code tcpi_last_data_recv} in {@code struct tcp_info}. */
   private static final int LAST_DATA_OFFSET = 52;
@@ -52,15 +53,28 @@ public final class SocketInputAge implements InputAge {
 
   @Override
   public long measureNanos() {
+    long ageMillis = readWord(LAST_DATA_OFFSET);
+    return ageMillis < 0
+        ? UNKNOWN_NANOS
+        : TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis - MAX_TICK_MILLIS));
+  }
+
+  /** Returns false once the kernel has the end of the stream, even behind unread data. */
+  public boolean isEstablished() {
+    // The state is the first byte.
+    return (byte) readWord(0) == TCP_ESTABLISHED;
+  }
+
+  /** Returns the unsigned 32 bits at {@code offset} of {@code struct tcp_info}, or -1. */
+  private long readWord(int offset) {
     try (var arena = Arena.ofConfined()) {
       MemorySegment info = arena.allocate(INFO_BYTES, Integer.BYTES);
       MemorySegment length = arena.allocateFrom(JAVA_INT, INFO_BYTES);
       // Another socket can have the descriptor of a closed one.
       if (readTcpInfo(info, length) != 0 || !socket.isOpen()) {
-        return UNKNOWN_NANOS;
+        return -1;
       }
-      long ageMillis = Integer.toUnsignedLong(info.get(JAVA_INT, LAST_DATA_OFFSET));
-      return TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis - MAX_TICK_MILLIS));
+      return Integer.toUnsignedLong(info.get(JAVA_INT, offset));
     }
   }
 

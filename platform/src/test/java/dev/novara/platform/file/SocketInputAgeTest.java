@@ -28,8 +28,10 @@ class SocketInputAgeTest {
         client.write(ByteBuffer.allocate(1));
         assertThat(accepted.read(ByteBuffer.allocate(1))).isOne();
         Thread.sleep(DELAY);
+        assertThat(age.isEstablished()).isTrue();
         client.shutdownOutput();
         assertThat(accepted.read(ByteBuffer.allocate(1))).isEqualTo(-1);
+        assertThat(age.isEstablished()).isFalse();
 
         long ageNanos = age.measureNanos();
 
@@ -46,5 +48,6 @@ class SocketInputAgeTest {
     socket.close();
 
     assertThat(age.measureNanos()).isEqualTo(InputAge.UNKNOWN_NANOS);
+    assertThat(age.isEstablished()).isFalse();
   }
 }

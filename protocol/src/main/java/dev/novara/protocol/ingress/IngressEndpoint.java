@@ -225,11 +225,6 @@ public final class IngressEndpoint {
     liveness.markLive(firm, timeoutNanos, inputAge, clock.nanoTime(), pollSender);
   }
 
-  /** As {@link #markLive(int, long, InputAge)}, with an unknown age. */
-  public void markLive(int firm, long timeoutNanos) {
-    markLive(firm, timeoutNanos, InputAge.UNKNOWN);
-  }
-
   private void updateHighestEpoch() {
     highestEpoch = links.stream().mapToInt(link -> link.epoch).max().orElse(0);
   }

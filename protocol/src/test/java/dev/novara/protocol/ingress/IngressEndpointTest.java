@@ -85,7 +85,7 @@ class IngressEndpointTest {
     var old = links.new Sequencer(ProtocolVersions.FIRST);
     bindSession();
     int intervalNanos = ScriptedLinks.TIMING.getReportIntervalNanos();
-    endpoint.markLive(64, 25L * intervalNanos);
+    endpoint.markLive(64, 25L * intervalNanos, InputAge.UNKNOWN);
     first.messages.clear();
 
     for (int count = 0; count < 4; count++) {
@@ -144,7 +144,7 @@ class IngressEndpointTest {
   void reportsALimitedCountOfTimeoutsForOneFirm() {
     endpoint.poll(0);
     for (long timeoutNanos = 1; timeoutNanos <= 1000; timeoutNanos++) {
-      endpoint.markLive(0, timeoutNanos);
+      endpoint.markLive(0, timeoutNanos, InputAge.UNKNOWN);
     }
 
     links.clock.advance(ScriptedLinks.TIMING.getReportIntervalNanos());

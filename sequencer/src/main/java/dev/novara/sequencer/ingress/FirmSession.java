@@ -44,7 +44,7 @@ final class FirmSession {
   /** It outlasts the session's epoch, and standbys have it too. */
   @Nullable Reservation reservation;
 
-  /** It is set when the reservation's link closes, until the next bind or reservation. */
+  /** It is set when the reservation's link closes, until the next one or another client binds. */
   @Nullable LostClient lostClient;
 
   /** The client of the last bind or reservation, which has no need to await reservations. */

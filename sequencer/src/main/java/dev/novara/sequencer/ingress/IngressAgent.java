@@ -122,7 +122,7 @@ public final class IngressAgent implements Agent {
   @Override
   public int doWork() {
     long nowNanos = clock.nanoTime();
-    followEpoch();
+    followEpoch(nowNanos);
     int workCount = scheduler.pollResponses(nowNanos) + recordScheduler.forwardRecords();
     boolean isNetworkDue = !scheduler.hasRequests() || nowNanos - networkNanos >= 0;
     if (scheduler.isBatchComplete()) {
@@ -181,12 +181,12 @@ public final class IngressAgent implements Agent {
     return (int) Math.max(epochWord, 0);
   }
 
-  private void followEpoch() {
+  private void followEpoch(long nowNanos) {
     long newWord = exchange.getEpochWord();
     if (newWord != epochWord) {
       epochWord = newWord;
       forwardedStep = 0;
-      binder.changeEpoch(getEpoch());
+      binder.changeEpoch(getEpoch(), nowNanos);
       exchange.acknowledgeEpochWord(shard, newWord);
     }
   }

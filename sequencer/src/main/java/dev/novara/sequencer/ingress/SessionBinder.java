@@ -52,6 +52,7 @@ final class SessionBinder {
   private final ArrayList<FirmSession> bindingSessions = new ArrayList<>();
 
   private int epoch;
+  private long epochStartNanos;
   private int challengeCount;
 
   /** A restore can repeat an epoch, so {@code firstChallenge} should be random. */
@@ -85,7 +86,8 @@ final class SessionBinder {
   }
 
   /** Ends all sessions. {@code newEpoch} is 0 if no bind can be served. */
-  void changeEpoch(int newEpoch) {
+  void changeEpoch(int newEpoch, long nowNanos) {
+    epochStartNanos = nowNanos;
     epoch = newEpoch;
     for (FirmSession session : sessions) {
       session.unbind(UnbindCause.EPOCH_ENDED);
@@ -126,7 +128,9 @@ final class SessionBinder {
     session.challenges.clearChallenges();
     session.unbind(UnbindCause.REPLACED);
     session.state = State.DRAINING;
-    session.lostClient = null;
+    if (session.lostClient != null && session.lostClient.clientId() != clientId) {
+      session.lostClient = null;
+    }
     session.link = link;
     session.sessionId = sessionId;
     session.clientId = clientId;
@@ -325,12 +329,18 @@ final class SessionBinder {
     FirmSession session = getOrCreateSession(firm);
     GatewayLink silentLink = findLinkOfOtherClient(session, clientId);
     if (silentLink != null && silentLink.isOpen()) {
-      return nowNanos - silentLink.getMessageNanos() <= timing.getRebindTimeoutNanos();
+      return isWithinRebindTimeout(silentLink.getMessageNanos(), nowNanos);
     }
     LostClient lostClient = session.lostClient;
     return lostClient != null
         && lostClient.clientId() != clientId
-        && nowNanos - lostClient.messageNanos() <= timing.getRebindTimeoutNanos();
+        && isWithinRebindTimeout(lostClient.messageNanos(), nowNanos);
+  }
+
+  /** No bind can succeed before the epoch, so its start restarts the timeout. */
+  private boolean isWithinRebindTimeout(long messageNanos, long nowNanos) {
+    return Math.min(nowNanos - messageNanos, nowNanos - epochStartNanos)
+        <= timing.getRebindTimeoutNanos();
   }
 
   /** Returns the gateway of another client that has the firm's session, or else its reservation. */

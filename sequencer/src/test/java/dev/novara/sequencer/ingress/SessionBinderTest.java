@@ -67,7 +67,7 @@ final class SessionBinderTest {
             new ArrayDeque<>(),
             new IngressCounters(Counters.createInMemory(), shard),
             0);
-    binder.changeEpoch(EPOCH);
+    binder.changeEpoch(EPOCH, 0);
     return binder;
   }
 }
