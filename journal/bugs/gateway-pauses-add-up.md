@@ -11,6 +11,8 @@
 - **Rejected:** A time in each heartbeat. It changes the protocol, needs heartbeats between requests and an estimate of the client's clock, and helps no client of release 0.6.0.
 - **Cost:** One system call for each read in those two intervals, and none otherwise. The kernel counts in ticks, so the gateway subtracts 10 ms from the age, and a cancel can be up to 20 ms later.
   The JDK has no accessor for a socket's descriptor, so `SocketInputAge` reads a private field. Without that field, a message counts from the start of the pause.
-- **Limit:** A gateway that opens no link between two pauses cannot report, so they count as one. A FIX session is no message, and still counts from the start of the pause for those two intervals.
+- **Limit:** A gateway that opens no link between two pauses cannot report, so they count as one.
+- **FIX:** An independent model tester showed that this fix had missed FIX sessions. Their report is due ten times a second, so the overdue one fell into those two intervals, and counted from the start of the pause. A session now counts as polling if the kernel
+  still has its socket as established. `SocketInputAgeTest` covers that state and `LivenessTrackerTest` its use, but only the run on real processes covers the owner's call.
 - **Test:** `NetworkRegistrationTest.clientThatKeepsPollingDuringTwoLongPausesOfItsOnlyGatewayKeepsItsOrders`, which was an expected failure, and `cancelOfAClientThatEndsDuringAPauseOfItsOnlyGatewayFollowsItsLastPoll`. Both still failed without the repeat on a new link.
   `SocketInputAgeTest` covers the system call. On real processes, the polling client now keeps its orders, and the killed one is canceled after 4.5 s.

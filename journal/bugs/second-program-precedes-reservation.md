@@ -36,6 +36,16 @@
 - **Cost:** A program that hands the firm over must close its connection, as the manual already stated.
 - **Test:** `BinarySimulationTest.aClientThatLeavesASlowGatewayKeepsItsReservationUntilItCloses`, which failed before the fix.
 
+## During an outage
+
+- **Found by:** an independent model tester of the fixes above.
+- **Symptom:** The first client's gateway stopped while the cluster had no quorum, or the epoch ended during that client's own next bind. A waiting client then won the race in the new epoch.
+- **Cause:** The rebind timeout ran while no bind could succeed. A client's accepted bind also ended that timeout, and through `REPLACED` its old reservation, before it had a new one.
+- **Fix:** The timeout starts again with each epoch. Only a new reservation, or another client's bind, ends it early, and `REPLACED` keeps the reservation.
+- **Cost:** If no client has bound a firm since its gateway's loss, a new binary client waits for up to 1.1 s after each change of the epoch.
+- **Test:** `NetworkRegistrationTest.rebindTimeoutDoesNotRunWithoutAQuorum`, and `aClientKeepsItsReservationDuringAnOutageUntilItCloses` with `REPLACED`. Both failed before the fix.
+- **Still open:** A sequencer that starts after the gateway's loss has never had the reservation, and the log names no client. `NetworkRegistrationTest` has that as an expected failure.
+
 ## Why a FIX Logon does not wait
 
 A FIX session has a new client id at each gateway, so the sequencer cannot tell its own failover from a second program. A reservation does not say whether its client is a binary one either.
