@@ -106,6 +106,10 @@ final class LivenessTracker {
     if (backlogNanos > 0 && !currentFirms.get(firm)) {
       long earliestNanos = pauseStartNanos + PAUSE_INTERVALS * intervalNanos - backlogNanos;
       ageNanos = Math.min(nowNanos - earliestNanos, inputAge.measureNanos());
+    } else if (backlogNanos == 0 && isOverdue(firm, timeoutNanos, nowNanos)) {
+      // The input of a pause can take longer to read than the backlog lasts.
+      long measuredNanos = inputAge.measureNanos();
+      ageNanos = measuredNanos == InputAge.UNKNOWN_NANOS ? 0 : measuredNanos;
     }
     long endNanos = nowNanos - ageNanos + timeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT;
 
@@ -144,6 +148,17 @@ final class LivenessTracker {
         }
       }
     }
+  }
+
+  /** Returns whether the firm's last mark has ended longer ago than any cycle but a pause takes. */
+  private boolean isOverdue(int firm, long timeoutNanos, long nowNanos) {
+    List<Mark> marks = marksByFirm.get(firm);
+    for (int index = 0; marks != null && index < marks.size(); index++) {
+      if (marks.get(index).timeoutNanos == timeoutNanos) {
+        return nowNanos - marks.get(index).endNanos > PAUSE_INTERVALS * intervalNanos;
+      }
+    }
+    return false;
   }
 
   private boolean isExpired(Mark mark, long nowNanos) {

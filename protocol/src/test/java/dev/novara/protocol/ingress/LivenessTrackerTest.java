@@ -74,6 +74,24 @@ class LivenessTrackerTest {
   }
 
   @Test
+  void inputOfThePauseThatIsReadLongAfterItCountsFromItsArrival() {
+    List<Long> silences = new ArrayList<>();
+    reportSilentNanos(0);
+    long readNanos = PAUSE_NANOS + 5 * INTERVAL_NANOS;
+    for (long nanos = PAUSE_NANOS; nanos < readNanos; nanos += INTERVAL_NANOS) {
+      tracker.recordCycle(nanos);
+    }
+
+    for (int count = 0; count < 2; count++) {
+      tracker.markLive(FIRM, TIMEOUT_NANOS, () -> PAUSE_NANOS, readNanos, (_, _, _) -> {});
+    }
+    tracker.reportPolls(readNanos, (_, _, nanos) -> silences.add(nanos));
+
+    assertThat(silences)
+        .containsExactly(PAUSE_NANOS - TIMEOUT_NANOS / IngressTiming.HEARTBEATS_PER_TIMEOUT);
+  }
+
+  @Test
   void measuresNoInputAgeWithoutAPause() {
     InputAge failingAge =
         () -> {
