@@ -51,6 +51,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`--keep-through-step` erased readable steps before its step](forced-election-cuts-at-earlier-damage.md)
 - [A forced election looped if no pruned log had an intact snapshot](forced-election-loops-without-snapshots.md)
 - [A forced sequencer that was killed before its report never named the last step](restarted-forced-sequencer-reports-no-loss.md)
+- [A running replica served the steps that a forced election had given up](abandoned-steps-stay-in-replica-book.md)
 - [A handover revoked a long order](handover-revokes-long-order.md)
 - [A killed replica could lose its host record](host-record-torn-by-kill.md)
 - [With a long election timeout, a reader of a stalled replica stayed current for seconds](idle-replica-detects-lag-late.md)

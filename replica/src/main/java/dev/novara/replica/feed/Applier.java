@@ -3,6 +3,7 @@ package dev.novara.replica.feed;
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.messages.ApplierReport;
 import dev.novara.platform.process.Counters;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.ReplicaDirectory;
@@ -46,6 +47,8 @@ public final class Applier implements Agent, SnapshotSource, ApplierReport, Auto
   private final AtomicCounter appliedStep;
   private final AtomicCounter snapshotStep;
   private volatile State state = State.RESTORING;
+  private volatile long appliedBlockIndex;
+  private volatile int appliedEpoch;
   private volatile boolean hasSubscribers;
   private volatile boolean hasGateway;
   private long retryNanos;
@@ -78,6 +81,9 @@ public final class Applier implements Agent, SnapshotSource, ApplierReport, Auto
   @Override
   public int doWork() {
     try {
+      if (state != State.RESTORING && isAppliedBlockAbandoned()) {
+        suspend(State.RESTORING, "a forced election has given up steps that the book has applied");
+      }
       if (state != State.FOLLOWING) {
         return clock.nanoTime() - retryNanos >= 0 ? resumeFollowing() : 0;
       }
@@ -178,7 +184,25 @@ public final class Applier implements Agent, SnapshotSource, ApplierReport, Auto
   }
 
   boolean isFollowing() {
-    return state == State.FOLLOWING;
+    return state == State.FOLLOWING && !isAppliedBlockAbandoned();
+  }
+
+  /**
+   * Damage can cut the log before the book's position. The book stays valid unless a later epoch
+   * then starts at or before that block. Any thread may call it.
+   */
+  private boolean isAppliedBlockAbandoned() {
+    // In this order, the epoch is at least that of the block.
+    long blockIndex = appliedBlockIndex;
+    int epoch = appliedEpoch;
+    EpochHistory history = directory.getLog().getEpochHistory();
+    return history.getLastEpoch() > epoch && history.getEpochOfBlock(blockIndex) > epoch;
+  }
+
+  private void publishPosition() {
+    appliedEpoch = follower.getEpoch();
+    appliedBlockIndex = follower.getBlockIndex();
+    appliedStep.setRelease(follower.getBlockLastStep());
   }
 
   FeedRecordRing getRing() {
@@ -223,7 +247,7 @@ public final class Applier implements Agent, SnapshotSource, ApplierReport, Auto
         deferredBlocks.recordOldestBlock();
         deferredBlocks.recordOldestBlock();
       }
-      appliedStep.setRelease(follower.getBlockLastStep());
+      publishPosition();
       speedMeter.recordBlock(follower.getBlock().getStepCount(), clock.nanoTime() - startNanos);
       hasLoggedFailure = false;
       return 1;
@@ -254,7 +278,7 @@ public final class Applier implements Agent, SnapshotSource, ApplierReport, Auto
     } else if (follower.restoreBook(Long.MAX_VALUE)) {
       snapshots.onRestore(follower.getPosition());
       restartRecords();
-      appliedStep.setRelease(follower.getBlockLastStep());
+      publishPosition();
       state = State.FOLLOWING;
     } else {
       directory.checkSnapshotCoverage();

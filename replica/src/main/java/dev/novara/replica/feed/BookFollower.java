@@ -150,6 +150,14 @@ final class BookFollower implements AutoCloseable {
     return block;
   }
 
+  long getBlockIndex() {
+    return cursor.getBlockIndex();
+  }
+
+  int getEpoch() {
+    return cursor.getEpoch();
+  }
+
   long getBlockLastStep() {
     return cursor.getLastStep();
   }

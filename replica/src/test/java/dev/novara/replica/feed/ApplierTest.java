@@ -61,6 +61,35 @@ class ApplierTest extends FeedFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void bookIsRebuiltIfALaterIncarnationReplacesItsSteps(int newBlockCount) {
+    ScriptedReplica replica = replicas.getFirst();
+    Applier applier = replica.feed.getApplier();
+    for (int count = 0; count < 5; count++) {
+      log.addRestingOrders(1, 3);
+    }
+    applyLog();
+    replica.directory.restartLogAfter(LogPrefix.EMPTY);
+    runCycles(5);
+    assertThat(applier.isFollowing()).as("a repair keeps the book").isTrue();
+
+    try (var keptLog = new GeneratedLog(1)) {
+      keptLog.addRestingOrders(1, 3);
+      keptLog.startIncarnation();
+      for (int count = 0; count < newBlockCount; count++) {
+        keptLog.addRestingOrders(2, 1);
+      }
+      replica.finalizeBlocks(keptLog);
+
+      assertThat(applier.isFollowing()).as("serves the abandoned steps").isFalse();
+      runUntil(() -> applier.isFollowing() && applier.getAppliedStep() == keptLog.getLastStep());
+      RecordingSubscriber subscriber = subscribe(Principal.OPERATOR, 1, FeedFilter.ALL);
+      runUntil(() -> subscriber.progressStep == keptLog.getLastStep());
+      assertThat(subscriber.rows).isEqualTo(keptLog.getRows(1));
+    }
+  }
+
   @Test
   void requestWithAReplicaKeyMakesItVerifyAnOlderSnapshot() {
     ScriptedReplica replica = replicas.getFirst();
