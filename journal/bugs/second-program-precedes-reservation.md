@@ -51,3 +51,12 @@
 A FIX session has a new client id at each gateway, so the sequencer cannot tell its own failover from a second program. A reservation does not say whether its client is a binary one either.
 The rebind timeout would therefore refuse each FIX firm for 1.1 s after the loss of its gateway, when its orders may rest unattended. So a Logon gets the firm at once, and the binary client then waits.
 `NetworkRegistrationTest.fixLogonGetsTheFirmOfALostGatewayWithinTheRebindTimeout` has this behaviour.
+
+## A replaced connection reserved the firm again
+
+- **Found by:** an independent model tester, in the previous fix.
+- **Symptom:** A connection had got `REPLACED`, and stayed open without another bind, which `RemoteClient` never does. After a rolling restart of the sequencers, all other clients got `FIRM_IN_USE` until it closed.
+- **Cause:** The gateway repeats each reservation on a new link, and a restarted sequencer does not know the later one that had replaced it.
+- **Fix:** The reservation ends 10 s after `REPLACED`. A message that ends it when the later bind is final would be exact, and is an option for the next protocol version.
+- **Cost:** A client whose own rebind was cut off by an outage is protected for only those 10 s.
+- **Test:** `BinarySimulationTest.theReservationOfAReplacedSessionEndsAlthoughItsConnectionStaysOpen`

@@ -60,6 +60,13 @@ final class BinarySession {
   /** Closes the last bound session, which reserves the firm for the client's next bind. */
   private @Nullable Runnable reservationCloser;
 
+  /**
+   * Whether a later bind has replaced the reservation's session, and the last check before that.
+   */
+  private boolean isReplaced;
+
+  private long unreplacedNanos;
+
   private @Nullable CompletableFuture<OpenOrders> orderQuery;
   private @Nullable String closeReason;
   private long disconnectTimeoutNanos;
@@ -208,6 +215,12 @@ final class BinarySession {
   }
 
   void checkIdleTimeout(long nowNanos) {
+    if (!isReplaced) {
+      unreplacedNanos = nowNanos;
+    } else if (nowNanos - unreplacedNanos > IDLE_TIMEOUT_NANOS) {
+      // Otherwise each new link would get it, and a restarted sequencer knows no later one.
+      endReservation();
+    }
     if (nowNanos - lastReceiveNanos > IDLE_TIMEOUT_NANOS) {
       logOut(false, "no message for " + TimeUnit.NANOSECONDS.toSeconds(IDLE_TIMEOUT_NANOS) + " s");
     }
@@ -252,6 +265,7 @@ final class BinarySession {
     if (cause == UnboundCause.FIRM_IN_USE) {
       endReservation();
     }
+    isReplaced |= cause == UnboundCause.REPLACED && reservationCloser != null;
     output.appendUnbound(cause, challenge);
     schedulePoll();
   }
@@ -370,6 +384,7 @@ final class BinarySession {
       reservationCloser.run();
     }
     reservationCloser = null;
+    isReplaced = false;
   }
 
   private void startOrderQuery(OrderQueryDecoder message) throws ProtocolException {

@@ -205,6 +205,15 @@ final class BinarySimulationTest {
   }
 
   @Test
+  void theReservationOfAReplacedSessionEndsAlthoughItsConnectionStaysOpen() {
+    startOutage(UnbindCause.REPLACED);
+
+    runTicks((int) (2 * BinarySession.IDLE_TIMEOUT_NANOS / BinarySimulation.TICK_NANOS));
+
+    assertThat(subject.sequencer.hasReservation()).isFalse();
+  }
+
+  @Test
   void aClientThatLeavesASlowGatewayKeepsItsReservationUntilItCloses() {
     subject.runUntilSettled();
     subject.gateways[0].hasSequencer = false;
