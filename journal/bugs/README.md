@@ -204,6 +204,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Release 0.6.0 called an intact snapshot of version 2 invalid](old-release-calls-snapshot-invalid.md)
 - [A running replica neither repaired nor reported a snapshot that it had found damaged](detected-snapshot-damage-stays.md)
 - [`backup` found a damaged file, and the replica did not repair it](backup-does-not-report-damage.md)
+- [A read of a deleted segment stopped a replica](read-of-deleted-segment-stops-replica.md)
 - [Damage in a final block emptied a replica if its flush group ended with a block that was not final](final-damage-in-a-mixed-group-empties-replica.md)
 - [A restart ended the copy of the snapshots among backfilled blocks](snapshot-backfill-does-not-resume.md)
 - [A start erased the last copies of readable final blocks](start-erases-readable-final-blocks.md)

@@ -218,6 +218,26 @@ class DamageTest {
   }
 
   @Test
+  void readOfADeletedSegmentReportsDamage() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    directory.close();
+    BlockLog log = BlockChain.openDirectory(disk).getLog();
+    Segment missing = log.getSegments().get(1);
+    long blockIndex = missing.base().blockIndex() + 1;
+    disk.delete(missing.getFileName());
+
+    try (var reader = log.newReader()) {
+      assertThatThrownBy(() -> reader.seekStep(missing.base().lastStep() + 1))
+          .isInstanceOf(LogDamageException.class);
+      reader.seekBlock(blockIndex);
+      assertThatThrownBy(reader::readFlushedBlock).isInstanceOf(LogDamageException.class);
+    }
+
+    assertThat(log.getDamagedBlockIndex()).isEqualTo(blockIndex);
+  }
+
+  @Test
   void requestedVerificationSkipsTheSegmentsOfALaterPrune() throws Exception {
     ReplicaDirectory directory = BlockChain.openDirectory(disk);
     chain.appendGroups(directory, 20);

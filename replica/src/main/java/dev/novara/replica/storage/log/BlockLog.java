@@ -313,7 +313,7 @@ public final class BlockLog {
 
   /** Returns a reader at the first block. */
   public LogReader newReader() {
-    return new LogReader(disk, view, cache);
+    return new LogReader(disk, view, cache, true);
   }
 
   public List<Segment> getSegments() {
@@ -387,7 +387,7 @@ public final class BlockLog {
   }
 
   private boolean isReadable(long blockIndex) {
-    try (var reader = new LogReader(disk, view, null)) {
+    try (var reader = new LogReader(disk, view, null, true)) {
       reader.seekBlock(blockIndex);
       reader.readFlushedBlock();
       return true;

@@ -13,16 +13,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogReader implements AutoCloseable {
   private final LogView view;
-  private final String location;
+  private final Disk disk;
+  private final boolean isLogRunning;
   private final SegmentReader segmentReader;
   private List<Segment> knownSegments = List.of();
   private @Nullable Segment segment;
+  private @Nullable Segment lastOpenedSegment;
   private long segmentLastBlockIndex;
   private long nextBlockIndex;
 
   public LogReader(Disk disk, LogView view, @Nullable GroupCache cache) {
+    this(disk, view, cache, false);
+  }
+
+  /** If {@code isLogRunning}, the view follows each removal, so a missing file is damage. */
+  LogReader(Disk disk, LogView view, @Nullable GroupCache cache, boolean isLogRunning) {
     this.view = view;
-    location = disk.getLocation();
+    this.disk = disk;
+    this.isLogRunning = isLogRunning;
     segmentReader = new SegmentReader(disk, cache);
     nextBlockIndex = view.getState().getFirstBlockIndex();
   }
@@ -166,14 +174,7 @@ public final class LogReader implements AutoCloseable {
         if (isSkipped) {
           continue;
         }
-        throw new LogDamageException(
-            "block "
-                + blockIndex
-                + " in "
-                + location
-                + "/"
-                + current.getFileName()
-                + " is damaged or missing");
+        throw createDamageException(current, blockIndex);
       }
       if (block.getBlockIndex() == nextBlockIndex) {
         nextBlockIndex++;
@@ -205,6 +206,7 @@ public final class LogReader implements AutoCloseable {
     Segment target = state.segments().get(segmentIndex);
     segment = null;
     knownSegments = List.of();
+    lastOpenedSegment = target;
     segmentReader.openSegment(target);
     segmentReader.setReadLimit(state.getReadLimit(target));
     segmentReader.seekGroup(isCandidate);
@@ -214,8 +216,22 @@ public final class LogReader implements AutoCloseable {
   // A segment leaves the state before its file is removed, so a missing file may be only a race.
   private void rethrowUnlessSegmentsChanged(DiskFailureException exception, LogState state) {
     segment = null;
-    if (view.getState().segments().equals(state.segments())) {
+    Segment failed = lastOpenedSegment;
+    boolean isDeleted = isLogRunning && failed != null && !disk.hasFile(failed.getFileName());
+    if (!view.getState().segments().equals(state.segments())) {
+      return;
+    }
+    if (failed == null || !isDeleted) {
       throw exception;
     }
+    long blockIndex = failed.base().blockIndex() + 1;
+    view.reportDamage(new LogView.Damage(failed, blockIndex), blockIndex);
+    throw createDamageException(failed, blockIndex);
+  }
+
+  private LogDamageException createDamageException(Segment damaged, long blockIndex) {
+    return new LogDamageException(
+        "block %d in %s/%s is damaged or missing"
+            .formatted(blockIndex, disk.getLocation(), damaged.getFileName()));
   }
 }
