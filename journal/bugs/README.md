@@ -204,6 +204,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Release 0.6.0 called an intact snapshot of version 2 invalid](old-release-calls-snapshot-invalid.md)
 - [A running replica neither repaired nor reported a snapshot that it had found damaged](detected-snapshot-damage-stays.md)
 - [`backup` found a damaged file, and the replica did not repair it](backup-does-not-report-damage.md)
+- [`prune` succeeds although a replaced replica's archive lacks the earlier steps (open)](prune-succeeds-with-unfetched-archive.md)
 - [A read of a deleted segment stopped a replica](read-of-deleted-segment-stops-replica.md)
 - [Damage in a final block emptied a replica if its flush group ended with a block that was not final](final-damage-in-a-mixed-group-empties-replica.md)
 - [A restart ended the copy of the snapshots among backfilled blocks](snapshot-backfill-does-not-resume.md)
@@ -402,7 +403,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A garbled FIX message used its sequence number](garbled-message-uses-number.md)
 - [A garbled resend stalled the session](garbled-resend-stalls-session.md)
 - [A gateway whose feed lagged could leave a stored request unanswered while another host led](gateway-awaits-advancing-position.md)
-- [A gateway answers `busy` while another host leads (open)](gateway-busy-while-other-host-leads.md)
+- [A gateway answered `busy` while another host led](gateway-busy-while-other-host-leads.md)
 - [A gateway kept another program's registration alive, and later ended it](gateway-disables-later-registration.md)
 - [On evenly slow links, a gateway changed its replica for every order](gateway-leaves-evenly-slow-links.md)
 - [A gateway on another address of its host ran on the pinned CPUs](gateway-on-pinned-cpus.md)

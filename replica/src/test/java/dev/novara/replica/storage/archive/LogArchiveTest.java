@@ -2,6 +2,7 @@ package dev.novara.replica.storage.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.ExpectedToFail;
@@ -666,6 +667,19 @@ final class LogArchiveTest {
     assertThat(archive.tryCloseSegments(step)).isTrue();
     assertThat(archive.copySegments(step)).isPositive();
     assertThat(archive.copySegments(step)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a prune ignores the blocks that an archive has yet to fetch",
+      failure = "the error of the prune")
+  void pruneReportsAnArchiveThatLacksUnfetchedBlocks() {
+    directory.getUnfetchedBlocks().addBlocks(1, 1);
+    assertThat(directory.getBackfillBlockIndex()).isOne();
+
+    Throwable error = catchThrowable(() -> directory.getArchive().copySegments(Long.MAX_VALUE));
+
+    assertThat(error).as("the error of the prune").isNotNull();
   }
 
   @Test
