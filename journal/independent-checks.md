@@ -318,3 +318,43 @@ The runs on this release had four shared CPUs, at a load average of 120-240, and
 | `--members` | 1 | 50 faults; six changes of all three roles | **Failed**: the seventh command took over 90 s, and then succeeded. The checker also rejected the documented `add_firm` of firm 0, which it now permits. |
 | `--members --mixed --drop-copy` | 15 | Two lane directories; a replaced replica | **Failed** its wait for a healthy `status`, which was right. A recorder changes hosts after 1.5 s without a result, and one trading session was not ready within that time for 200 s, from before the first fault on. A second run repeated that. With that seed and no scenario, both sessions traded within seconds. The cause is unknown; the load is the likeliest. |
 | The same | 12 | An election timeout of 150 ms, beside a second cluster | No verdict: I ended it before its first fault. |
+
+On eight CPUs of a quieter machine, seed 15 with all three options and `--duration-s 8` passed on `bd10f42b`.
+
+## Testers of `c47fdbcd` and of the last fixes
+
+All testers were models, and ran sleeping clusters on a machine with a load average of 60-290. None judged the two time bounds.
+
+| Commit | Part | Finds | What held |
+|---|---|---|---|
+| `c47fdbcd` | The core, with a record checked against every promise | 3 | 2.7M steps with 177 kills of sequencers; five rolling upgrades from 0.6.0, none of which repeated the 4,178 missing events |
+| | Gateways and remote clients | 4 | 2.1M binary and 205,000 FIX requests under 166 faults and controls |
+| | The operator's tools | 2 | 91,000 FIX fills equalled `trades`; restores across both releases |
+| `5577a48a`, with the fixes through `51ca81c8` | Damage and forced elections | 2 | 25 forced elections and 49 rounds of damage lost no readable step. |
+| | Reservations and pauses of a gateway | 4 | 72 binary sessions in nine patterns of pauses |
+| | Large ids, closes and other programs' orders | 2 | 25 ids up to 2^63 - 1; a venue with gateways of both releases |
+| `194b3e0e` | Rebinds and the link of an old gateway | 1 | 34 faults of a gateway during an outage |
+| | The rebuilt book, with a record checked against every promise | 2 | 640,000 steps in about 300 epochs |
+| `bd10f42b` | The two fixes of those finds | 1 | Closed segments deleted on up to five replicas; 17 prunes under load |
+
+Of these 21 finds, 18 are fixed, and three are known issues. Several were regressions or gaps of the fixes just before them. These observations have no script or test:
+
+- With receive buffers of 32 KB, two pauses of a gateway 40 ms apart canceled the orders of two polling clients, once. A full socket keeps the arrival time of its last input.
+- A snapshot between the cut of a forced election and its new epoch left that replica `conflicting`, also after a restart. It gave no wrong answer.
+- A scheduled repair leaves the blocks behind its cut in their file, but peers cannot fetch them.
+
+### The testers' earlier scripts
+
+All 236 scripts that need no spinning ran on `c47fdbcd`, and 214 held. On `bd10f42b`, the seven spinning ones held, and so did 115 of 119 others, which included every script for a bug of release 0.6.0.
+
+| Did not hold | Why |
+|---|---|
+| 14 older scripts | They rely on a former store, format or behaviour, and were not adapted again. |
+| Four scripts on `c47fdbcd` | The machine was overloaded. They held on `bd10f42b`. |
+| `sigterm-during-warm-up` | It needs eight CPUs, and held on twelve. |
+| `session-poll-blocks-until-disconnect` | It waits for `status` to call a replica with a blocked applier `synced`. A copy that also accepts `lagging` held. |
+| `stale-cache-drops-disconnect-cancel` | Its adapted copy held. |
+| `lost-state-file-gives-no-revocation` | It demands a callback that names an order that nothing has stored. Its client overrides `onStepsRevoked`, and gets the revoked range. |
+
+The first audits of upgrades from 0.6.0, 0.5.0 and 0.4.0 failed, on four overloaded CPUs. In the first, the checker rejected the FIX binds of 0.6.0, which it now accepts. In the second, the gateway took 80 s to start.
+In the third, a client started before its sequencer had upgraded the lane directory. The same seeds passed on six CPUs. A spinning audit of `bd10f42b` has no verdict, because it was ended during its check, after 330 s.

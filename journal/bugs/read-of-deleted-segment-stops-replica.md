@@ -6,3 +6,11 @@
 - **Fix:** In a running log, a missing file is damage from its first block on. Tools and the archive keep the former error, because their list of files can be out of date.
 - **Cost:** None.
 - **Test:** `DamageTest.readOfADeletedSegmentReportsDamage`
+
+## The active segment (open)
+
+- **Found by:** another independent model tester.
+- **Symptom:** If the deleted segment is the one that the replica writes, the replica still exits when it closes it. On three replicas, one `snapshot` stopped the venue until their restart. No step was lost.
+- **Cause:** The compactor opens each closed segment without a reader. Release 0.6.0 exits there too, but a failed `backup` now closes the segment at once.
+- **Options, not yet tried:** The compactor could report the damage. `prune` also starts no repair of a deleted segment; it exits with 1 until a read has found it.
+- **Test:** `DamageTest.compactionOfASegmentThatWasDeletedWhileActiveStopsNoReplica` is expected to fail.

@@ -3,7 +3,9 @@ package dev.novara.replica.storage;
 import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
@@ -235,6 +237,23 @@ class DamageTest {
     }
 
     assertThat(log.getDamagedBlockIndex()).isEqualTo(blockIndex);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the compactor takes a missing file for a failure of the disk",
+      failure = "the error of the compaction")
+  void compactionOfASegmentThatWasDeletedWhileActiveStopsNoReplica() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 1);
+    BlockLog log = directory.getLog();
+    disk.delete(log.getSegments().getLast().getFileName());
+    chain.appendGroups(directory, 20);
+    log.advanceFinalBlockIndex(Long.MAX_VALUE);
+
+    Throwable error = catchThrowable(() -> log.getMaintenance().completeCompaction());
+
+    assertThat(error).as("the error of the compaction").isNull();
   }
 
   @Test
